@@ -44,7 +44,7 @@ func (s *sealedSegment) addReply(member catalog.Member, state logstore.SealState
 // listAwaitedMembers returns the members that have not replied, or none if the
 // replies already include every record that a quorum has synced or can still sync.
 func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id.Node, error) {
-	var awaited, lost []id.Node
+	var awaited, lost, unproven []id.Node
 	for _, member := range s.Members {
 		integrity, hasReplied := s.integrities[member]
 		switch {
@@ -52,6 +52,8 @@ func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id
 			awaited = append(awaited, member.Node)
 		case !hasReplied || integrity == logstore.IntegrityLost:
 			lost = append(lost, member.Node)
+		case integrity == logstore.IntegrityUnproven:
+			unproven = append(unproven, member.Node)
 		}
 	}
 	if s.hasCompleteProof() {
@@ -59,6 +61,10 @@ func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id
 	}
 	if len(lost) >= quorumSize && !s.acceptsLoss {
 		return nil, fmt.Errorf("%w: members %v of segment %s have lost their storage; first repair the disk of any that had read errors at its start", ErrDataLost, lost, s.ID)
+	}
+	if len(lost) == quorumSize-1 && len(unproven) > 0 && !s.acceptsLoss {
+		return nil, fmt.Errorf("%w: members %v of segment %s have lost their storage, and the log of an earlier release on %v cannot prove that it is complete",
+			ErrDataLost, lost, s.ID, unproven)
 	}
 	return awaited, nil
 }

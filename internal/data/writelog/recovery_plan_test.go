@@ -35,3 +35,18 @@ func TestAssignRangesAcrossTwoOpenSegments(t *testing.T) {
 		})
 	}
 }
+
+func TestLogWithoutEvidenceProvesNoAbsenceAsTheLastCopy(t *testing.T) {
+	const lost, unknown, unproven = logstore.IntegrityLost, logstore.IntegrityUnknown, logstore.IntegrityUnproven
+	for integrities, expected := range map[[3]logstore.Integrity]error{
+		{unproven, unproven, unproven}: nil, {lost, unproven, unproven}: nil, {lost, lost, unknown}: nil, {lost, lost, unproven}: ErrDataLost,
+	} {
+		segment := sealedSegment{integrities: map[catalog.Member]logstore.Integrity{}}
+		for index, node := range []id.Node{"a", "b", "c"} {
+			segment.Members = append(segment.Members, catalog.Member{Node: node})
+			segment.integrities[segment.Members[index]] = integrities[index]
+		}
+		_, err := segment.listAwaitedMembers(func(id.Node) bool { return false })
+		require.ErrorIs(t, err, expected, "%v", integrities)
+	}
+}

@@ -2,25 +2,27 @@ package logstore
 
 import (
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/base/notify"
-	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 const (
+	// minSpareFiles counts free files too.
 	minSpareFiles = 2
-	// Spare files beyond maxIdleSpareFiles are deleted, one per shrinkInterval,
+	// With fewer than minPreparedFiles written spare files, one write of the superblock prepares up to maxPreparedFiles.
+	minPreparedFiles, maxPreparedFiles = 3, 5
+	// Files without records beyond maxIdleSpareFiles are deleted, one per shrinkInterval,
 	// once the store has not run low on them for shrinkDelay.
 	maxIdleSpareFiles = 8
 	shrinkDelay       = 5 * time.Minute
 	shrinkInterval    = time.Second
-	// zeroChunkSize bounds the data that a commit can find ahead of it in the device's queue.
-	zeroChunkSize           = 256 << 10
+	// fillChunkSize bounds the data that a commit can find ahead of it in the device's queue.
+	fillChunkSize           = 256 << 10
 	allocationRetryInterval = time.Second
 	failureLogInterval      = time.Minute
 	// freeBytesPerPreallocatedByte limits Config.PreallocatedBytes on a small disk.
@@ -29,238 +31,218 @@ const (
 	minFilesPerTarget = 32
 )
 
-func (s *Store) limitPreallocation() int64 {
-	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
-	if err != nil {
-		return 0
-	}
-	return int64(min(s.config.PreallocatedBytes, usage.AvailBytes/freeBytesPerPreallocatedByte))
+// allocator keeps spare files ready, so that commits change no file system metadata. One goroutine uses it.
+type allocator struct {
+	*fileTable
+	committer *committer
+	// minFileBytes is Config.PreallocatedBytes after its limit.
+	minFileBytes   int64
+	lastFileNumber uint32
+	// lastLowTime is when the store last had at most maxIdleSpareFiles.
+	lastLowTime time.Time
 }
 
-// rotateFile retires the active file and activates a spare one, for which it may wait.
-func (s *Store) rotateFile() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.retireActiveFileLocked()
-	for len(s.spareFiles) == 0 {
-		if s.isClosed {
-			return ErrClosed
-		}
-		if s.allocationErr != nil {
-			return fmt.Errorf("%w: %w", ErrFull, s.allocationErr)
-		}
-		s.fileAllocated.Wait()
+func (a *allocator) run() {
+	if usage, err := a.config.FS.GetDiskUsage(a.config.Directory); err == nil {
+		a.minFileBytes = int64(min(a.config.PreallocatedBytes, usage.AvailBytes/freeBytesPerPreallocatedByte))
 	}
-	s.activeFile = s.spareFiles[0]
-	s.spareFiles = slices.Delete(s.spareFiles, 0, 1)
-	notify.Send(s.wakeAllocator)
-	return nil
-}
-
-func (s *Store) retireActiveFileLocked() {
-	if s.activeFile != nil {
-		s.retiredFiles = append(s.retiredFiles, s.activeFile)
-		s.activeFile = nil
-		notify.Send(s.wakeAllocator)
-		notify.Send(s.wakeRelocator)
-	}
-}
-
-// runAllocator keeps spare files ready, so that commits change no file system metadata.
-func (s *Store) runAllocator() {
+	a.lastLowTime = time.Now()
 	// Near its size limit, the log fails to grow once for every file that it recycles.
-	lastLow, failureLog := time.Now(), rate.Sometimes{Interval: failureLogInterval}
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for {
-		s.restoreHistory()
 		var timeout <-chan time.Time
-		empty, spareCount := s.takeEmptyFile()
-		if spareCount <= maxIdleSpareFiles {
-			lastLow = time.Now()
+		step, delay := a.selectStep()
+		if step != nil {
+			err := step()
+			a.reportResult(err)
+			if err != nil {
+				failureLog.Do(func() {
+					a.config.Logger.Error("cannot prepare a log file", "directory", a.config.Directory, "error", err)
+				})
+				delay = allocationRetryInterval
+			} else if delay == 0 {
+				notify.Send(a.wakeAllocator)
+			}
 		}
-		fileBytes, targetBytes := s.GetUsage().FileBytes, s.getTargetSize()
-		switch excessBytes := fileBytes - min(s.minFileBytes, targetBytes/2); {
-		case empty != nil:
-			s.recycleFile(empty)
-			notify.Send(s.wakeAllocator)
-		case spareCount < minSpareFiles || excessBytes < 0:
-			initialize := prewriteFile
-			if s.minFileBytes > 0 && fileBytes >= s.minFileBytes {
-				initialize = allocateFile
-			}
-			if err := s.addFile(initialize); err != nil {
-				s.reportAllocationFailure(err)
-				failureLog.Do(func() { s.config.Logger.Error("cannot create log file", "directory", s.config.Directory, "error", err) })
-				timeout = time.After(allocationRetryInterval)
-			} else {
-				notify.Send(s.wakeAllocator)
-			}
-		case spareCount > minSpareFiles && fileBytes > targetBytes:
-			s.deleteSpareFile(minSpareFiles)
-			notify.Send(s.wakeAllocator)
-		case spareCount > maxIdleSpareFiles && excessBytes >= s.config.MaxFileSize:
-			if time.Since(lastLow) >= shrinkDelay {
-				s.deleteSpareFile(maxIdleSpareFiles)
-			}
-			timeout = time.After(max(shrinkInterval, shrinkDelay-time.Since(lastLow)))
+		if delay > 0 {
+			timeout = time.After(delay)
 		}
 		select {
-		case <-s.wakeAllocator:
+		case <-a.wakeAllocator:
 		case <-timeout:
-		case <-s.closing:
+		case <-a.closing:
 			return
 		}
 	}
 }
 
-// takeEmptyFile removes from the retired files one that has no live entry and no reader, if there is one.
-func (s *Store) takeEmptyFile() (empty *logFile, spareCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.retiredFiles, func(f *logFile) bool { return f.liveBytes == 0 && f.readerCount == 0 && f != s.erasedFile })
-	if index >= 0 {
-		empty = s.retiredFiles[index]
-		s.retiredFiles = slices.Delete(s.retiredFiles, index, index+1)
-	}
-	s.recycledFile = empty
-	return empty, len(s.spareFiles)
+func (a *allocator) reportResult(err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.allocationErr = err
+	a.committer.wakeLanesLocked()
 }
 
-func (s *Store) recycleFile(file *logFile) {
-	if s.checkLink(file) == nil && !s.isFileDamaged(file) {
-		err := file.resetHeader()
-		if err == nil {
-			s.addSpareFile(file)
-			return
-		}
-		s.config.Logger.Error("cannot recycle log file", "file", file.path, "error", err)
-	}
-	_ = s.deleteFile(file) // deleteFile logs a failure.
-}
-
-func (s *Store) addSpareFile(file *logFile) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.spareFiles = append(s.spareFiles, file)
-	if s.recycledFile == file {
-		s.recycledFile = nil
-	}
-	s.allocationErr = nil
-	s.fileAllocated.Broadcast()
-}
-
-func (s *Store) reportAllocationFailure(err error) {
-	s.mutex.Lock()
-	s.allocationErr = err
-	s.mutex.Unlock()
-	s.fileAllocated.Broadcast()
-}
-
-// addFile creates a spare file of about a quarter of the store's present size.
-func (s *Store) addFile(initialize func(*logFile) error) error {
-	fileSystem, fileBytes := s.config.FS, s.GetUsage().FileBytes
-	size := max(1, min(fileBytes/4, s.getTargetSize()/minFilesPerTarget, s.config.MaxFileSize)/MinFileSize) * MinFileSize
-	if s.config.ReserveSpace != nil {
-		if err := s.config.ReserveSpace(fileBytes, size); err != nil {
-			return err
+// selectStep returns the most urgent work, whose files it has claimed, and the time after which there may be more.
+func (a *allocator) selectStep() (step func() error, delay time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, file := range a.files {
+		if file.state == fileRetired && file.isUnused() && !file.isDamaged && file != a.erasedFile {
+			a.freeRecordLocked(file)
+			file.state = fileFree
 		}
 	}
-	s.lastFileNumber++
-	file := &logFile{
-		path: fileSystem.PathJoin(s.config.Directory, fmt.Sprintf("%08d%s", s.lastFileNumber, fileSuffix)),
-		size: size,
+	counts := a.countSpareFilesLocked()
+	if counts.getTotal() <= maxIdleSpareFiles {
+		a.lastLowTime = time.Now()
 	}
-	temporaryPath := file.path + temporarySuffix
-	var err error
-	if file.handle, err = s.openHandle(temporaryPath); err != nil {
-		return errors.Join(err, s.restoreDirectory())
+	if counts.written < minPreparedFiles {
+		if files := a.claimFilesLocked(fileFree, maxPreparedFiles-counts.written, isFilled); len(files) > 0 {
+			return func() error { return a.prepareFiles(files...) }, 0
+		}
 	}
-	if err = initialize(file); err == nil {
-		file.identity, err = file.handle.Stat()
+	excessBytes := a.fileBytes - min(a.minFileBytes, a.targetBytes/2)
+	if counts.getTotal() > minSpareFiles && a.fileBytes > a.targetBytes {
+		return a.selectDeletionLocked(), 0
 	}
-	if err == nil {
-		err = fileSystem.Rename(temporaryPath, file.path)
+	if files := a.claimFilesLocked(fileFree, 1, func(file *logFile) bool { return !isFilled(file) }); len(files) > 0 {
+		return func() error { return a.fillFile(files[0]) }, 0
 	}
-	if err != nil {
-		return errors.Join(err, file.handle.Close(), fileSystem.Remove(temporaryPath))
+	switch {
+	case counts.getTotal() < minSpareFiles || counts.written == 0 || excessBytes < 0:
+		size := max(1, min(a.fileBytes/4, a.targetBytes/minFilesPerTarget, a.config.MaxFileSize)/MinFileSize) * MinFileSize
+		// Filler would double the bytes on a disk that is already behind, so only commits get it. See journal/log-files.md.
+		isUnwritten := a.minFileBytes > 0 && a.fileBytes >= a.minFileBytes && counts.getTotal() < minSpareFiles
+		fileBytes := a.fileBytes
+		return func() error { return a.addFile(fileBytes, size, isUnwritten) }, 0
+	case a.stored.HasDiscardedRecords && !a.index.hasDamagedSegmentLocked():
+		return func() error { return a.storeSuperblock(false) }, 0
+	case counts.getTotal() > maxIdleSpareFiles && excessBytes >= a.config.MaxFileSize:
+		if remaining := shrinkDelay - time.Since(a.lastLowTime); remaining > 0 {
+			return nil, max(shrinkInterval, remaining)
+		}
+		return a.selectDeletionLocked(), shrinkInterval
 	}
-	if err := fileio.SyncDirectory(fileSystem, s.config.Directory); err != nil {
-		return errors.Join(err, file.handle.Close(), fileSystem.Remove(file.path))
+	a.allocationErr = nil
+	return nil, 0
+}
+
+func isFilled(file *logFile) bool { return file.validEnd >= file.size }
+
+func (a *allocator) claimFilesLocked(state fileState, maxCount int, isSuitable func(*logFile) bool) (claimed []*logFile) {
+	for _, file := range a.files {
+		if len(claimed) < maxCount && file.state == state && !file.isDamaged && file != a.erasedFile && isSuitable(file) {
+			file.state, claimed = fileClaimed, append(claimed, file)
+		}
 	}
-	s.mutex.Lock()
-	s.files, s.fileBytes = append(s.files, file), s.fileBytes+file.size
-	s.mutex.Unlock()
-	if err := errors.Join(s.reserveCountSlot(file), s.writeManifest()); err != nil {
-		return errors.Join(err, s.deleteFile(file))
+	return claimed
+}
+
+func (a *allocator) selectDeletionLocked() func() error {
+	for _, state := range []fileState{fileFree, fileSpare} {
+		if files := a.claimFilesLocked(state, 1, func(*logFile) bool { return true }); len(files) > 0 {
+			return func() error { return a.deleteFile(files[0]) }
+		}
 	}
-	s.addSpareFile(file)
 	return nil
 }
 
-// restoreDirectory creates the directory again if another program has deleted it, but not its parent.
-func (s *Store) restoreDirectory() error {
-	fileSystem := s.config.FS
-	parent := fileSystem.PathDir(s.config.Directory)
-	if fileio.CheckLink(fileSystem, s.config.Directory, nil, 0) == nil || fileio.CheckLink(fileSystem, parent, nil, 0) != nil {
-		return nil
+// prepareFiles stores the next generation of claimed free files, and makes them spare ones. After an error they are free.
+func (a *allocator) prepareFiles(files ...*logFile) error {
+	for _, file := range files {
+		a.checkLink(file)
 	}
-	return s.createDirectory()
-}
-
-// allocateFile is prewriteFile for a log that grows under load, where zeros would double the bytes on a disk that is
-// already behind. Each commit of the file's first use converts an extent instead. See journal/log-files.md.
-func allocateFile(file *logFile) error {
-	if !fileio.SupportsSyncedWrites(file.handle) {
-		return prewriteFile(file)
+	a.mutex.Lock()
+	for _, file := range files {
+		if record := &file.record; !file.isDamaged {
+			record.State, record.Generation, record.Start, record.IsUnwritten = recordOpen, record.Generation.createNext(), a.history.Start, !isFilled(file)
+			file.writeOffset, file.syncedEnd, file.writeError = firstGroupPage*pageSize, firstGroupPage*pageSize, nil
+		}
 	}
-	if err := fileio.AllocateSpace(file.handle, file.size); err != nil {
-		return prewriteFile(file)
+	a.mutex.Unlock()
+	err := a.storeSuperblock(false)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, file := range files {
+		if file.state = fileSpare; err != nil {
+			a.freeRecordLocked(file)
+			file.state = fileFree
+		}
 	}
-	err := file.resetHeader()
-	file.sectorSize = pageSize // A write that ends within an unwritten block waits for the disk in its submission.
 	return err
 }
 
-// prewriteFile writes every block, so that commits change no extent.
-func prewriteFile(file *logFile) error {
-	zeros := fileio.GetDirectBuffer(zeroChunkSize)
-	defer zeros.Release()
-	clear(zeros.Bytes)
-	for offset := int64(0); offset < file.size; offset += zeroChunkSize {
-		if _, err := file.handle.Write(zeros.Bytes); err != nil {
+// fillFile makes all sectors of a claimed free file valid.
+func (a *allocator) fillFile(file *logFile) error {
+	storeErr := a.storeSuperblock(false)
+	var err error
+	if storeErr == nil {
+		err = file.writeFiller(file.validEnd, file.size, fillChunkSize, runUnpaced)
+	}
+	if err != nil {
+		a.config.Logger.Error("cannot recycle log file", "file", file.path, "error", err)
+		return a.deleteFile(file)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if file.state = fileFree; storeErr == nil {
+		file.validEnd, file.dirtyEnd = file.size, min(file.dirtyEnd, file.validEnd)
+	}
+	return storeErr
+}
+
+func runUnpaced(write func() error) error { return write() }
+
+// addFile creates a file of size bytes. A crash can leave it unlisted, which the next start tolerates.
+func (a *allocator) addFile(fileBytes, size int64, isUnwritten bool) error {
+	if a.config.ReserveSpace != nil {
+		if err := a.config.ReserveSpace(fileBytes, size); err != nil {
 			return err
 		}
 	}
-	return file.resetHeader()
-}
-
-func (s *Store) deleteSpareFile(keptCount int) {
-	s.mutex.Lock()
-	var excess *logFile
-	if count := len(s.spareFiles); count > keptCount {
-		excess, s.spareFiles = s.spareFiles[count-1], s.spareFiles[:count-1]
+	a.lastFileNumber++
+	file := &logFile{
+		path: a.directory.getPath(formatFileName(a.lastFileNumber)), size: int(size), validEnd: int(size),
+		record: fileRecord{Number: a.lastFileNumber, Key: rand.Uint32(), Generation: fillerGeneration, PageCount: uint32(size / pageSize), State: recordFree},
 	}
-	s.mutex.Unlock()
-	if excess != nil {
-		_ = s.deleteFile(excess) // deleteFile logs a failure.
+	if err := file.open(&a.config); err != nil {
+		return errors.Join(err, a.directory.restoreDirectory())
 	}
-}
-
-// deleteFile removes a file that has no live batch.
-func (s *Store) deleteFile(file *logFile) error {
-	s.mutex.Lock()
-	file.isDeleted = true
-	s.mutex.Unlock()
-	err := s.writeManifest()
+	if isUnwritten && a.config.allocateSpace(file.handle, size) == nil {
+		file.validEnd = firstGroupPage * pageSize
+	}
+	err := file.writeFiller(0, file.validEnd, fillChunkSize, runUnpaced)
 	if err == nil {
-		err = s.removeDurably(s.config.FS.PathBase(file.path))
+		err = a.directory.syncNames()
 	}
-	if err = errors.Join(err, file.handle.Close()); err != nil {
-		s.config.Logger.Error("cannot delete log file", "file", file.path, "error", err)
+	if err == nil {
+		err = a.listNewFile(file)
 	}
-	s.counts.releaseSlot(file)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.fileBytes -= file.size
-	s.files = slices.DeleteFunc(s.files, func(other *logFile) bool { return other == file })
+	if err != nil {
+		return errors.Join(err, file.close(), a.config.FS.Remove(file.path))
+	}
+	return nil
+}
+
+// listNewFile adds file to the table, unless the superblock cannot be stored with it.
+func (a *allocator) listNewFile(file *logFile) (err error) {
+	a.mutex.Lock()
+	a.addFileLocked(file)
+	isNeeded := !isFilled(file) || a.countSpareFilesLocked().written < minPreparedFiles
+	a.mutex.Unlock()
+	if isNeeded {
+		err = a.prepareFiles(file)
+	} else {
+		err = a.storeSuperblock(false)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err != nil {
+		file.isDeleted, a.fileBytes = true, a.fileBytes-int64(file.size)
+		a.files = slices.DeleteFunc(a.files, func(other *logFile) bool { return other == file })
+	} else if !isNeeded {
+		file.state = fileFree
+	}
 	return err
 }

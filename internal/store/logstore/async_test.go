@@ -2,10 +2,7 @@ package logstore
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,24 +29,9 @@ func (s testStore) requireRecords(segmentID id.Segment, last id.Sequence) {
 	require.Equal(s.t, []Run{{First: 1, End: last + 1, RequestEnd: last + 1}}, s.sealAndVerify(segmentID).Runs)
 }
 
-// waitForIdleCommitters prevents that a committer, on its return from the previous group, takes the next one before StartCommit.
-func (s testStore) waitForIdleCommitters() {
-	frame, stacks := fmt.Sprintf("waitForGroup(%p", s.Store), make([]byte, 4<<20)
-	require.Eventually(s.t, func() bool {
-		idleCount := 0
-		for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
-			if strings.Contains(stack, frame) && strings.Contains(stack, "[sync.Cond.Wait") {
-				idleCount++
-			}
-		}
-		return idleCount == committerCount
-	}, time.Minute, time.Millisecond)
-}
-
 // stallAppends blocks the submission of sequence 1 and queues 2 and 3. resume continues it on the descriptor that
 // selectDescriptor returns. results receives the outcome of each append.
 func (s testStore) stallAppends(disk *fileiotest.FS, selectDescriptor func(uintptr) uintptr) (results [3]chan error, resume func()) {
-	s.waitForIdleCommitters()
 	stalled, resumed := make(chan struct{}), make(chan struct{})
 	disk.SetHook(func(descriptor uintptr) uintptr {
 		disk.SetHook(keepDescriptor)
@@ -110,7 +92,7 @@ func TestAsyncCommitsSurviveConcurrentSealsRotationAndClose(t *testing.T) {
 	require.NoError(t, store.Close())
 	writers.Wait()
 	require.Positive(t, asyncCount.Load())
-	require.NotEmpty(t, store.retiredFiles)
+	require.Greater(t, store.GetUsage().LiveBytes, int64(MinFileSize))
 	require.EqualValues(t, acceptedCounts[1].Load()+1, sealed.Runs[0].End)
 
 	store = openRealStore(t, disk, firstBoot+1)
@@ -196,7 +178,6 @@ func TestRecordsSurviveInFilesThatWereAddedUnderLoad(t *testing.T) {
 	for sequence := id.Sequence(1); sequence <= lastSequence; sequence++ {
 		store.appendRange(testSegment, sequence, sequence+1, []int{4126, MaxBodySize}[sequence%2])
 	}
-	require.Equal(t, pageSize, store.activeFile.sectorSize)
 	require.NoError(t, store.Close())
 	store = openRealStore(t, disk, firstBoot+1)
 	store.requireRecords(testSegment, lastSequence)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,17 +18,6 @@ import (
 )
 
 const replacementTimeout = 10 * time.Second
-
-// addReadFault returns a file system on which reads of path give EIO while isFailing is set.
-func addReadFault(path string) (disk vfs.FS, isFailing *atomic.Bool) {
-	isFailing = new(atomic.Bool)
-	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, path) { // A handle keeps its temporary name.
-			return unix.EIO
-		}
-		return nil
-	})), isFailing
-}
 
 func (s testStore) requireRunAfterRestart(expected Run) {
 	require.NoError(s.t, s.Close())
@@ -52,28 +40,6 @@ func TestDeletedFilesAreReplacedWithoutScrub(t *testing.T) {
 		time.Sleep(replacementTimeout)
 		store.appendRange(testSegment, 3, 5, 100)
 		store.requireRunAfterRestart(Run{1, 5, 5})
-	})
-}
-
-func TestFileDeletedBeforeStartCountsAsOneLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := createUsedDisk(t)
-		require.NoError(t, disk.Remove(firstFilePath))
-		store := openStore(t, disk, firstBoot+1)
-		require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity)
-		require.NoError(t, store.Close())
-		require.Equal(t, IntegrityUnknown, openStore(t, disk, firstBoot+2).history.getIntegrity(firstBoot+1))
-	})
-}
-
-func TestFileDeletedByOlderReleaseIsNoLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := vfs.NewMem()
-		store := openStore(t, disk, firstBoot, testSegment)
-		require.NoError(t, store.Close())
-		require.NoError(t, store.writeHistory(bootHistory{firstBoot, firstBoot + 1}))
-		require.NoError(t, disk.Remove(firstFilePath))
-		require.Equal(t, IntegrityUnknown, openStore(t, disk, firstBoot+2).sealAndVerify(testSegment).Integrity)
 	})
 }
 
@@ -111,7 +77,8 @@ func TestScrubFindsReplacedOrTruncatedFile(t *testing.T) {
 func TestUnreadableBatchIsNoCopyButOutlastsTheError(t *testing.T) {
 	for _, finder := range []string{"scrub", "read"} {
 		synctest.Test(t, func(t *testing.T) {
-			disk, isFailing := addReadFault(firstFilePath)
+			disk, isFailing := failReads(vfs.NewMem(), firstFilePath)
+			isFailing.Store(false)
 			store := openStore(t, disk, firstBoot, testSegment)
 			store.appendRange(testSegment, 1, 3, 100)
 			isFailing.Store(true)
@@ -119,7 +86,7 @@ func TestUnreadableBatchIsNoCopyButOutlastsTheError(t *testing.T) {
 				require.NoError(t, store.Scrub(t.Context()))
 			} else {
 				_, err := store.ReadBatches(testSegment, 1, 2, 1)
-				require.ErrorIs(t, err, unix.EIO)
+				require.ErrorIs(t, err, unix.ENODATA)
 			}
 			time.Sleep(replacementTimeout)
 			require.True(t, store.HasDamagedFile(), finder)
@@ -136,7 +103,8 @@ func TestUnreadableBatchIsNoCopyButOutlastsTheError(t *testing.T) {
 
 func TestScrubReplacesUnreadableSpareFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk, isFailing := addReadFault(testDirectory + "/00000002" + fileSuffix)
+		disk, isFailing := failReads(vfs.NewMem(), testDirectory+"/"+formatFileName(2))
+		isFailing.Store(false)
 		store := openStore(t, disk, firstBoot, testSegment)
 		store.appendRange(testSegment, 1, 3, 100)
 		synctest.Wait()
@@ -157,20 +125,6 @@ func TestCorruptionFoundByReadIsRemovedFromItsFile(t *testing.T) {
 		store.Trim(testSegment, 1)
 		time.Sleep(replacementTimeout)
 		store.requireRunAfterRestart(Run{2, 4, 4})
-	})
-}
-
-func TestNoAppendIsAcknowledgedInDeletedFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := vfs.NewMem()
-		store := openStore(t, disk, firstBoot, testSegment)
-		store.appendRange(testSegment, 1, 3, 100)
-		require.NoError(t, disk.Remove(firstFilePath))
-		require.ErrorIs(t, store.appendBatch(testSegment, newBatch(3, 100)), os.ErrNotExist)
-		require.True(t, store.HasDamagedFile())
-		store.appendRange(testSegment, 3, 5, 100)
-		time.Sleep(replacementTimeout)
-		store.requireRunAfterRestart(Run{1, 5, 5})
 	})
 }
 
@@ -221,22 +175,6 @@ func TestStalledDiskIsReportedAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestNoAppendIsAcknowledgedInTruncatedFile(t *testing.T) {
-	for name, end := range map[string]id.Sequence{"first pages": 3, "last page": MinFileSize/pageSize - 2} {
-		t.Run(name, func(t *testing.T) {
-			const bodySize = pageSize - entryHeaderSize
-			directory := t.TempDir()
-			store := openWithConfig(t, Config{Directory: directory, Boot: firstBoot}, testSegment)
-			store.appendRange(testSegment, 1, end, bodySize)
-			require.NoError(t, os.Truncate(filepath.Join(directory, filepath.Base(firstFilePath)), 0))
-			if err := store.appendBatch(testSegment, newBatch(end, bodySize)); err != nil { // The monitor may have retired the file.
-				require.ErrorContains(t, err, "truncated")
-			}
-			require.True(t, store.HasDamagedFile() || store.HasDamagedSegment())
-		})
-	}
-}
-
 func TestFailingCommitsAreReportedUntilTheDiskRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isFailing atomic.Bool
@@ -277,4 +215,37 @@ func TestScrubAndErasureReportHungReadsInsteadOfWaiting(t *testing.T) {
 		require.NoError(t, errors.Join(store.Scrub(t.Context()), store.EraseDiscarded(t.Context())))
 		store.requireRunAfterRestart(Run{1, 3, 3})
 	})
+}
+
+func TestAppendToADeletedFileIsCopiedOrReportedAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		synctest.Wait()
+		require.NoError(t, store.directory.removeDurably(formatFileName(1)))
+		store.appendRange(testSegment, 3, 4, 100)
+		require.Equal(t, IntegrityLost, openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), firstBoot+1).getIntegrity(firstBoot))
+		time.Sleep(fileCheckInterval)
+		synctest.Wait()
+		expected := SealState{Runs: []Run{{1, 4, 4}}, Integrity: IntegrityUnknown}
+		require.Equal(t, expected, openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), firstBoot+1).sealAndVerify(testSegment))
+	})
+}
+
+func TestAppendsDoNotHideATruncation(t *testing.T) {
+	for name, end := range map[string]id.Sequence{"first pages": 3, "last pages": MinFileSize/pageSize - 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const bodySize = sectorsPerPage*payloadSize - entryHeaderSize
+			directory := t.TempDir()
+			store := openWithConfig(t, Config{Directory: directory, Boot: firstBoot}, testSegment)
+			store.appendRange(testSegment, 1, end, bodySize)
+			require.NoError(t, os.Truncate(filepath.Join(directory, formatFileName(1)), 0))
+			for sequence := end; sequence < end+3; sequence++ {
+				_ = store.appendBatch(testSegment, newBatch(sequence, bodySize)) // It fails if the monitor finds the loss meanwhile.
+			}
+			require.Eventually(t, store.HasDamagedSegment, time.Minute, time.Millisecond)
+		})
+	}
 }

@@ -7,9 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/sys/fileio"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 const (
@@ -19,63 +22,88 @@ const (
 	erasePollInterval = 2 * time.Millisecond
 )
 
-// EraseDiscarded overwrites with zeros every batch that was trimmed or dropped before the call,
+// maintainer relocates, erases, scrubs and replaces files.
+type maintainer struct {
+	*reader
+	committer *committer
+	eraseLock *semaphore.Weighted
+	// flow paces erasures and scrubs.
+	flow *scheduling.Flow
+}
+
+func newMaintainer(batches *reader, commits *committer) *maintainer {
+	return &maintainer{batches, commits, semaphore.NewWeighted(1), batches.config.Scheduler.NewFlow(scheduling.ClassMaintenance)}
+}
+
+// EraseDiscarded overwrites with filler every batch that was trimmed or dropped before the call,
 // also by an earlier process. It first copies the live batches of such a file to another one.
 func (s *Store) EraseDiscarded(ctx context.Context) error {
-	return s.runUnlessStalled(ctx, s.eraseAllFiles)
+	return s.runUnlessStalled(ctx, func(ctx context.Context) error {
+		return errors.Join(s.CheckUnreadableFiles(), s.maintainer.eraseFiles(ctx, func(*logFile) bool { return true }))
+	})
 }
 
-func (s *Store) eraseAllFiles(ctx context.Context) error {
-	return errors.Join(s.checkUnreadableNames(ctx), s.eraseFiles(ctx, func(*logFile) bool { return true }))
+// runFileReplacer deletes each damaged file once its batches are relocated or published.
+func (m *maintainer) runFileReplacer() {
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	for wake := m.wakeReplacer; m.waitForFileCheck(wake); {
+		var err error
+		if len(m.listFiles(func(file *logFile) bool { return file.isDamaged })) > 0 {
+			err = m.eraseFiles(context.Background(), m.isFileDamaged)
+		}
+		if wake = m.wakeReplacer; err != nil && !errors.Is(err, ErrClosed) {
+			wake = nil
+			failureLog.Do(func() { m.config.Logger.Warn("cannot replace a damaged log file yet", "error", err) })
+		}
+	}
 }
 
-func (s *Store) eraseFiles(ctx context.Context, isSelected func(*logFile) bool) error {
-	if err := s.eraseLock.Acquire(ctx, 1); err != nil {
+func (m *maintainer) isFileDamaged(file *logFile) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return file.isDamaged
+}
+
+// eraseFiles takes the files with live batches last, because those are usually trimmed before their turn.
+func (m *maintainer) eraseFiles(ctx context.Context, isSelected func(*logFile) bool) error {
+	if err := m.eraseLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.eraseLock.Release(1)
-	s.mutex.Lock()
-	if s.isClosed {
-		s.mutex.Unlock()
-		return ErrClosed
-	}
-	s.workers.Add(1)
-	defer s.workers.Done()
-	files := s.listFilesLocked()
-	s.mutex.Unlock()
+	defer m.eraseLock.Release(1)
+	var used []*logFile
+	unused := m.listFiles(func(file *logFile) bool {
+		if !file.isUnused() {
+			used = append(used, file)
+		}
+		return file.isUnused()
+	})
 	var failures error
-	for _, file := range files {
-		if err := s.checkRunning(ctx); err != nil {
+	for _, file := range slices.Concat(unused, used) {
+		if err := m.checkRunning(ctx); err != nil {
 			return err
 		}
 		if !isSelected(file) {
 			continue
 		}
-		if err := s.eraseFile(ctx, file); err != nil {
+		if err := m.eraseFile(ctx, file); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("erase %s: %w", file.path, err))
 		}
 	}
 	return failures
 }
 
-// listFilesLocked puts the files with live batches last, because those are usually trimmed before their turn.
-func (s *Store) listFilesLocked() []*logFile {
-	files := slices.Concat(s.spareFiles, []*logFile{s.recycledFile}, s.retiredFiles, []*logFile{s.activeFile})
-	return slices.DeleteFunc(files, func(file *logFile) bool { return file == nil })
-}
-
-func (s *Store) eraseFile(ctx context.Context, file *logFile) error {
-	defer s.setErasedFile(nil)
-	s.setErasedFile(file)
+func (m *maintainer) eraseFile(ctx context.Context, file *logFile) error {
+	defer m.setErasedFile(nil)
+	m.setErasedFile(file)
 	for {
 		var err error
-		switch s.claimFile(file) {
+		switch m.claimFile(file) {
 		case claimSucceeded:
-			return s.zeroFile(ctx, file)
+			return m.overwriteFile(ctx, file)
 		case claimNotNeeded:
 			return nil
 		case claimNeedsRelocation:
-			err = s.relocateFile(ctx, file, s.maintenance)
+			err = m.relocateFile(ctx, file, m.flow)
 		case claimMustWait:
 			err = retry.Sleep(ctx, erasePollInterval)
 		}
@@ -83,17 +111,17 @@ func (s *Store) eraseFile(ctx context.Context, file *logFile) error {
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
-		if err := s.checkRunning(ctx); err != nil {
+		if err := m.checkRunning(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Store) setErasedFile(file *logFile) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.erasedFile = file
-	notify.Send(s.wakeAllocator)
+func (m *maintainer) setErasedFile(file *logFile) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.erasedFile = file
+	notify.Send(m.wakeAllocator)
 }
 
 type claimResult int
@@ -105,85 +133,56 @@ const (
 	claimMustWait
 )
 
-// claimFile removes s.erasedFile from the spare or retired files, or starts to retire it.
-func (s *Store) claimFile(file *logFile) claimResult {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// claimFile retires m.erasedFile, and claims it once nothing uses it.
+func (m *maintainer) claimFile(file *logFile) claimResult {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.retireFileLocked(file)
 	switch {
-	case file == s.activeFile:
-		if !s.isClosed {
-			s.enqueueBarrierLocked(func(error) {}) // finishCommit retires the file.
-		}
-		return claimMustWait
-	case file.liveBytes > 0:
+	case file.isDeleted && !slices.Contains(m.files, file):
+		return claimNotNeeded
+	case file.liveBytes > 0 && file.writeCount == 0:
 		return claimNeedsRelocation
-	case file == s.recycledFile || file.readerCount > 0:
+	case file.state == fileClaimed || !file.isUnused():
 		return claimMustWait
-	case file.usedSize <= pageSize && !file.isDamaged:
+	case file.isUndecided || file.dirtyEnd == 0 && !file.isDamaged:
 		return claimNotNeeded
 	}
-	for _, files := range []*[]*logFile{&s.spareFiles, &s.retiredFiles} {
-		if index := slices.Index(*files, file); index >= 0 {
-			*files = slices.Delete(*files, index, index+1)
-			notify.Send(s.wakeAllocator)
-			return claimSucceeded
-		}
-	}
-	return claimNotNeeded // The allocator has deleted it.
+	m.freeRecordLocked(file)
+	file.state = fileClaimed
+	notify.Send(m.wakeAllocator)
+	return claimSucceeded
 }
 
-// zeroFile erases a claimed file, and makes it a spare one. It deletes a file that is damaged or that it cannot overwrite.
-func (s *Store) zeroFile(ctx context.Context, file *logFile) error {
-	// Under the old salt, a crash would leave a gap between entries, which is corruption.
-	if s.isFileDamaged(file) || file.resetHeader() != nil {
-		return s.deleteFile(file)
+// overwriteFile erases a claimed file, and makes it a free one. It deletes a file that is damaged or that it cannot overwrite.
+func (m *maintainer) overwriteFile(ctx context.Context, file *logFile) error {
+	if m.isFileDamaged(file) {
+		return m.deleteFile(file)
 	}
-	err := s.writeZeros(ctx, file)
-	if err != nil && s.checkRunning(ctx) == nil {
-		s.config.Logger.Error("cannot erase log file", "file", file.path, "error", err)
-		return s.deleteFile(file)
-	}
+	err := m.storeSuperblock(false)
 	if err == nil {
-		file.usedSize = 0
+		err = file.writeFiller(0, file.dirtyEnd, backgroundChunkSize, func(write func() error) error { return m.runPaced(ctx, write) })
+		if err != nil && m.checkRunning(ctx) == nil {
+			m.config.Logger.Error("cannot erase log file", "file", file.path, "error", err)
+			return m.deleteFile(file)
+		}
 	}
-	s.addSpareFile(file)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if file.state = fileFree; err == nil {
+		file.validEnd, file.dirtyEnd = max(file.validEnd, file.dirtyEnd), 0
+	}
 	return err
 }
 
-func (s *Store) writeZeros(ctx context.Context, file *logFile) error {
-	zeros := fileio.GetDirectBuffer(backgroundChunkSize)
-	defer zeros.Release()
-	clear(zeros.Bytes)
-	for offset := int64(pageSize); offset < file.usedSize; offset += backgroundChunkSize {
-		err := s.runPaced(ctx, func() error {
-			_, err := file.handle.WriteAt(zeros.Bytes[:min(backgroundChunkSize, file.usedSize-offset)], offset)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return file.handle.SyncData()
-}
-
 // runPaced runs one disk operation of an erasure or a scrub.
-func (s *Store) runPaced(ctx context.Context, operation func() error) error {
-	if err := s.maintenance.Acquire(ctx, backgroundChunkSize); err != nil {
+func (m *maintainer) runPaced(ctx context.Context, operation func() error) error {
+	if err := m.flow.Acquire(ctx, backgroundChunkSize); err != nil {
 		return err
 	}
-	defer s.stalls.TrackOperation(s.config.Directory)()
+	defer m.stalls.TrackOperation(m.config.Directory)()
 	if err := operation(); err != nil {
 		return err
 	}
-	return s.checkRunning(ctx)
-}
-
-// checkRunning fails once ctx has ended or the store is closing.
-func (s *Store) checkRunning(ctx context.Context) error {
-	select {
-	case <-s.closing:
-		return ErrClosed
-	default:
-		return context.Cause(ctx)
-	}
+	return m.checkRunning(ctx)
 }

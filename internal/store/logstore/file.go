@@ -1,106 +1,124 @@
 package logstore
 
 import (
-	"crypto/rand"
+	"errors"
 	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
+// fileState is the stage of a file's cycle: free, spare, active, retired, and free again.
+type fileState uint8
+
 const (
-	fileSuffix      = ".log"
-	temporarySuffix = ".tmp"
-	// unreadableSuffix marks a file whose loss the boot history already reflects.
-	unreadableSuffix = ".unreadable"
+	// fileClaimed means that the allocator or an erasure is changing the file.
+	fileClaimed fileState = iota
+	fileFree
+	// fileSpare means that the superblock has the file's next generation.
+	fileSpare
+	fileActive
+	fileRetired
 )
 
-// logFile is one pre-written file. It cycles through the states spare, active and retired.
+// logFile is one file of the log. shared.mutex guards the fields from record on.
 type logFile struct {
 	path   string
 	handle vfs.File
-	size   int64
-	salt   salt
 	// identity is the status of handle at its opening.
-	identity fs.FileInfo
-	// slotIndex is the file's slot in the counts file.
-	slotIndex int
-
-	// Only the current commit uses these fields of the active file.
-	writeOffset          int64
-	entryCount           uint32
+	identity             fs.FileInfo
+	size                 int
 	supportsSyncedWrites bool
-	sectorSize           int
+	// writeUnit is the multiple of the length of a write over written blocks.
+	writeUnit int
 
-	// Store.mutex guards these fields.
-	liveBytes   int64
-	readerCount int
-	// usedSize is the offset from which the file has only zeros. It outlasts a reuse.
-	usedSize int64
-	// synced describes the entries of the file's latest use. They are invalid once the header has another salt.
-	synced syncedEntries
+	record fileRecord
+	state  fileState
+	// lane writes an active file.
+	lane *lane
+	// writeOffset is the start of the next group, and syncedEnd follows the last acknowledged one.
+	writeOffset, syncedEnd int
+	// All sectors before validEnd are valid, and none from dirtyEnd on has ever held a record since it was filled.
+	validEnd, dirtyEnd int
+	// writeError is that of the generation's first failed group, which fails all later ones.
+	writeError              error
+	liveBytes               int64
+	readerCount, writeCount int
+
 	// A file with isDamaged is deleted instead of reused. With lossError too, none of its batches counts as a copy.
 	isDamaged bool
 	lossError error
 	lossTime  time.Time
 	// isDeleted is true once the store itself has begun to delete the file.
 	isDeleted bool
+	// An undecided file keeps its record, and is neither reused nor deleted. isLoading means that some pages were not tried yet.
+	isUndecided, isLoading bool
+	// failedOffsets are the pages of an undecided file that gave I/O errors, in the order of their next probes.
+	failedOffsets []int
 }
 
-type syncedEntries struct {
-	salt  salt
-	count uint32
-}
-
-func (f *logFile) isTruncated() bool { return f.size == 0 || f.size%MinFileSize != 0 }
-
-// makeContiguous copies large data to contiguous memory, which saves the disk more time than the copy takes.
-func makeContiguous(data []byte) (contiguous []byte, release func()) {
-	if len(data) < fileio.MinContiguousLength {
-		return data, func() {}
+// open opens or creates f.path, with O_DIRECT if the file system supports it.
+func (f *logFile) open(config *Config) (err error) {
+	handle, err := config.FS.OpenReadWrite(f.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
-	buffer := fileio.GetDirectBuffer(len(data))
-	return append(buffer.Bytes[:0], data...), buffer.Release
+	if !config.BufferedIO {
+		if err := fileio.EnableDirectIO(handle); err != nil {
+			config.Logger.Debug("O_DIRECT is not supported; using the page cache", "file", f.path, "error", err)
+		}
+	}
+	identity, err := handle.Stat()
+	if err != nil {
+		return errors.Join(err, handle.Close())
+	}
+	f.handle, f.identity, f.writeUnit = handle, identity, pageSize
+	if f.supportsSyncedWrites = fileio.SupportsSyncedWrites(handle); f.supportsSyncedWrites {
+		f.writeUnit = max(sectorSize, fileio.GetSectorSize(handle))
+	}
+	return nil
+}
+
+func (f *logFile) close() error {
+	if f.handle == nil {
+		return nil
+	}
+	return f.handle.Close()
 }
 
 // hasRoomFor excludes the last page, because a write to it would give a truncated file its size again.
-func (f *logFile) hasRoomFor(length int) bool {
-	return f != nil && f.writeOffset+int64(alignUp(length)) < f.size
+func (f *logFile) hasRoomFor(length int) bool { return f.writeOffset+alignUp(length) < f.size }
+
+func (f *logFile) isUnused() bool { return f.liveBytes == 0 && f.readerCount == 0 && f.writeCount == 0 }
+
+// startSyncedWrite runs done on another goroutine once data is durable. It blocks as fileio.StartSyncedWrite does.
+func (f *logFile) startSyncedWrite(data []byte, offset int, done func(error)) {
+	skipsSync := defect.IsEnabled(defect.SkipLogSync)
+	if f.supportsSyncedWrites && !skipsSync && fileio.StartSyncedWrite(f.handle, data, int64(offset), done) {
+		return
+	}
+	go func() {
+		_, err := f.handle.WriteAt(data, int64(offset))
+		if err == nil && !skipsSync {
+			err = f.handle.SyncData()
+		}
+		done(err)
+	}()
 }
 
-// resetHeader durably gives the file a new salt, which invalidates all its entries.
-func (f *logFile) resetHeader() error {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
-	f.salt, f.writeOffset, f.entryCount = salt(byteOrder.Uint64(random[:])), pageSize, 0
-	f.supportsSyncedWrites, f.sectorSize = fileio.SupportsSyncedWrites(f.handle), pageSize
-	if f.supportsSyncedWrites {
-		f.sectorSize = fileio.GetSectorSize(f.handle)
-	}
-	page := fileio.AllocateAligned(pageSize)
-	encodeFileHeader(page, f.salt)
-	if _, err := f.handle.WriteAt(page, 0); err != nil {
-		return err
+// writeFiller syncs filler to [start, end). It passes each write of up to chunkSize bytes to run.
+func (f *logFile) writeFiller(start, end, chunkSize int, run func(write func() error) error) error {
+	buffer := fileio.GetDirectBuffer(chunkSize)
+	defer buffer.Release()
+	for offset := start; offset < end; offset += chunkSize {
+		chunk := buffer.Bytes[:min(chunkSize, end-offset)]
+		encodeFiller(chunk, offset, f.record.Key)
+		if err := run(func() error { _, err := f.handle.WriteAt(chunk, int64(offset)); return err }); err != nil {
+			return err
+		}
 	}
 	return f.handle.SyncData()
 }
-
-// openHandle opens or creates a file, with O_DIRECT if the file system supports it.
-func (s *Store) openHandle(path string) (vfs.File, error) {
-	handle, err := s.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	if !s.config.BufferedIO {
-		if err := fileio.EnableDirectIO(handle); err != nil {
-			s.config.Logger.Debug("O_DIRECT is not supported; using the page cache", "file", path, "error", err)
-		}
-	}
-	return handle, nil
-}
-
-func alignDown(offset int) int { return offset &^ (pageSize - 1) }
-
-func alignUp(offset int) int { return alignDown(offset + pageSize - 1) }

@@ -8,7 +8,14 @@ import (
 	"github.com/varve-storage/varve/internal/base/notify"
 )
 
-// segment is the in-memory state of one segment. Store.mutex guards it.
+// index has the locations of all synced batches. shared.mutex guards it.
+type index struct {
+	*shared
+	segments  map[id.Segment]*segment
+	liveBytes int64
+}
+
+// segment is the in-memory state of one segment. shared.mutex guards it.
 type segment struct {
 	id     id.Segment
 	volume id.Volume
@@ -23,33 +30,44 @@ type segment struct {
 	// isDamaged is true from the discard of a corrupt batch until the records before damagedEnd are published.
 	isDamaged  bool
 	damagedEnd id.Sequence
+	// pendingCount is the number of batches that are queued or in flight. idleWaiters run once it is zero.
+	pendingCount int
+	idleWaiters  []func(error)
 }
 
 // location is the position of a synced batch.
 type location struct {
-	first, end   id.Sequence
-	file         *logFile
+	first, end id.Sequence
+	file       *logFile
+	// offset is the stream offset of the body, and size includes the entry's header.
 	offset, size int32
 	isContinued  bool
 	summary      string
 }
 
-func newLocation(batch Batch, file *logFile, offset int) location {
-	return location{
+func (l *location) getBodySize() int { return int(l.size) - entryHeaderSize }
+
+// locateBatch returns the index entry of a batch whose body is at bodyOffset in file.
+func (x *index) locateBatch(batch Batch, file *logFile, bodyOffset int) location {
+	located := location{
 		first: batch.First, end: batch.GetEnd(), isContinued: batch.Continued,
-		file: file, offset: int32(offset), size: int32(entryHeaderSize + len(batch.Body)),
+		file: file, offset: int32(bodyOffset), size: int32(entryHeaderSize + len(batch.Body)),
 	}
+	if x.config.Summarize != nil {
+		located.summary = x.config.Summarize(batch)
+	}
+	return located
 }
 
 // findLocation returns the index of the first batch that ends after sequence.
 func (g *segment) findLocation(sequence id.Sequence) int {
-	return sort.Search(len(g.locations), func(index int) bool { return g.locations[index].end > sequence })
+	return sort.Search(len(g.locations), func(position int) bool { return g.locations[position].end > sequence })
 }
 
 // hasIntactCopy reports whether the batch of other is indexed in a file without damage.
 func (g *segment) hasIntactCopy(other location) bool {
-	index := g.findLocation(other.first)
-	return index < len(g.locations) && g.locations[index].first == other.first && !g.locations[index].file.isDamaged
+	position := g.findLocation(other.first)
+	return position < len(g.locations) && g.locations[position].first == other.first && !g.locations[position].file.isDamaged
 }
 
 // selectRun returns the consecutive locations that start with the one containing from. It stops
@@ -78,48 +96,61 @@ func (g *segment) listRuns() []Run {
 }
 
 // ensureSegmentLocked returns a segment, which it creates sealed if it is unknown.
-func (s *Store) ensureSegmentLocked(volume id.Volume, segmentID id.Segment) *segment {
-	target := s.segments[segmentID]
+func (x *index) ensureSegmentLocked(volume id.Volume, segmentID id.Segment) *segment {
+	target := x.segments[segmentID]
 	if target == nil {
 		target = &segment{id: segmentID, volume: volume}
-		s.segments[segmentID] = target
+		x.segments[segmentID] = target
 	}
 	return target
 }
 
 // insertLocationLocked indexes a synced batch. A second copy of a batch replaces the first.
-func (s *Store) insertLocationLocked(target *segment, added location) {
+func (x *index) insertLocationLocked(target *segment, added location) {
 	if added.end-1 <= target.published {
 		return
 	}
 	added.file.liveBytes += int64(added.size)
-	s.liveBytes += int64(added.size)
-	index := target.findLocation(added.first)
-	if index < len(target.locations) && target.locations[index].first == added.first {
-		s.releaseLocationLocked(target.locations[index])
-		target.locations[index] = added
+	x.liveBytes += int64(added.size)
+	position := target.findLocation(added.first)
+	if position < len(target.locations) && target.locations[position].first == added.first {
+		x.releaseLocationLocked(target.locations[position])
+		target.locations[position] = added
 		return
 	}
-	target.locations = slices.Insert(target.locations, index, added)
+	target.locations = slices.Insert(target.locations, position, added)
 }
 
-func (s *Store) releaseLocationLocked(released location) {
+func (x *index) releaseLocationLocked(released location) {
 	released.file.liveBytes -= int64(released.size)
-	s.liveBytes -= int64(released.size)
-	if released.file.liveBytes == 0 && released.file != s.activeFile {
-		notify.Send(s.wakeAllocator)
+	x.liveBytes -= int64(released.size)
+	x.reportIfUnusedLocked(released.file)
+}
+
+func (x *index) reportIfUnusedLocked(file *logFile) {
+	if file.state == fileRetired && file.isUnused() {
+		notify.Send(x.wakeAllocator)
 	}
 }
 
-func (s *Store) trimSegmentLocked(target *segment, through id.Sequence) {
+func (x *index) hasDamagedSegmentLocked() bool {
+	for _, stored := range x.segments {
+		if stored.isDamaged {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *index) trimSegmentLocked(target *segment, through id.Sequence) {
 	target.published = max(target.published, through)
 	for len(target.locations) > 0 && target.locations[0].end-1 <= through {
-		s.releaseLocationLocked(target.locations[0])
+		x.releaseLocationLocked(target.locations[0])
 		target.locations = target.locations[1:]
 	}
 	if target.isDamaged && target.damagedEnd-1 <= through {
 		target.isDamaged = false
-		notify.Send(s.wakeAllocator) // It restores the boot history.
+		notify.Send(x.wakeAllocator) // It updates the superblock.
 	}
 	if len(target.locations) == 0 {
 		target.locations = nil

@@ -1,291 +1,277 @@
 package logstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/varve-storage/varve/internal/base/block"
+	"golang.org/x/time/rate"
+
+	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 const (
-	// mediaErrorTimeout is how long a start repeats the reads that give I/O errors, before their files count as lost.
+	// mediaErrorTimeout is how long a start repeats the reads that give I/O errors, before it continues without them.
 	mediaErrorTimeout       = 30 * time.Second
 	mediaErrorRetryInterval = 250 * time.Millisecond
+	// partialLoadTimeout bounds how long a start then reads single pages. reloadUndecidedFiles reads the remaining ones.
+	partialLoadTimeout = 10 * time.Second
+	// A failing read can occupy the disk for seconds, so a pause of probeDelayFactor times its duration follows, up to maxProbeDelay.
+	probeDelayFactor = 20
+	maxProbeDelay    = 5 * time.Minute
 )
 
-// loadDirectory rebuilds the index from the files. It runs before any other goroutine uses the store.
-func (s *Store) loadDirectory() error {
-	fileSystem, directory := s.config.FS, s.config.Directory
-	if err := s.lockDirectory(); err != nil {
+// loader builds the index and the file table from the directory.
+type loader struct {
+	*fileTable
+	firstMediaErrorTime time.Time
+	lastFileNumber      uint32
+}
+
+// loadDirectory runs before any other goroutine uses the store. It writes only to convert a log of format version 1.
+func (l *loader) loadDirectory() error {
+	if err := l.retryMediaErrors(l.config.Directory, l.copies.load); err != nil {
 		return err
 	}
-	historyContent, isHistoryUnreadable, err := s.readHistoryContent(historyFileName)
+	if err := (&converter{l}).convertDirectory(); err != nil {
+		return err
+	}
+	names, err := l.listNames()
 	if err != nil {
 		return err
 	}
-	history := decodeHistory(historyContent)
-	names, err := fileSystem.List(directory)
-	if err != nil {
-		return err
+	l.history = l.copies.stored
+	if l.history.HasDiscardedRecords {
+		l.recordLoss(l.history.Start, "log records were discarded as corrupt before they were published", l.config.Directory)
 	}
-	slices.Sort(names)
-	missingNames, err := s.listMissingFiles(history, isHistoryUnreadable, names)
-	if err != nil {
-		return err
-	}
-	suspended, err := s.readSuspension(history, isHistoryUnreadable, names)
-	if err != nil {
-		return err
-	}
-	counts, areCountsLost, unreadableNames, err := s.loadCounts(hasCountsFlag(historyContent) || isHistoryUnreadable)
-	if err != nil {
-		return err
-	}
-	s.expectedCounts = mergeCounts(suspended.ExpectedCounts, counts.counts)
-	hasLoss := len(missingNames) > 0
-	if hasLoss {
-		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
-	}
-	var unreadablePaths, skippedPaths []string
-	if isHistoryUnreadable {
-		unreadableNames = append(unreadableNames, s.getUnreadName(historyFileName))
-	} else if areCountsLost {
-		s.config.Logger.Error("log entry counts are missing or corrupt; earlier segments count as lost on this node", "file", s.getCountsPath())
-		hasLoss = true
-	}
+	records := slices.Clone(l.history.files)
+	l.history.Start++
 	for _, name := range names {
-		path := fileSystem.PathJoin(directory, name)
 		if strings.HasSuffix(name, temporarySuffix) {
-			if err := fileSystem.Remove(path); err != nil {
+			if err := l.config.FS.Remove(l.directory.getPath(name)); err != nil {
 				return err
 			}
 		}
-		digits, hasSuffix := strings.CutSuffix(strings.TrimSuffix(name, unreadableSuffix), fileSuffix)
-		number, err := strconv.ParseUint(digits, 10, 64)
-		if !hasSuffix || err != nil {
+		number, isLogFile := parseFileName(name, filePrefix)
+		if isLogFile && !slices.ContainsFunc(l.history.files, func(record fileRecord) bool { return record.Number == number }) {
+			records = append(records, fileRecord{Number: number})
+		}
+	}
+	if l.history.Sequence == 0 && len(records) > 0 {
+		l.config.Logger.Error("the log's superblock is missing or corrupt; earlier segments count as lost on this node", "directory", l.config.Directory)
+	}
+	return l.loadFiles(records, names)
+}
+
+// listNames returns the sorted names in the directory, and raises l.lastFileNumber to that of any file there or in the superblock.
+func (l *loader) listNames() ([]string, error) {
+	names, err := l.config.FS.List(l.config.Directory)
+	slices.Sort(names)
+	for _, name := range names {
+		if number, isLogFile := parseFileName(name, filePrefix); isLogFile {
+			l.lastFileNumber = max(l.lastFileNumber, number)
+		}
+	}
+	for _, record := range l.copies.stored.files {
+		l.lastFileNumber = max(l.lastFileNumber, record.Number)
+	}
+	return names, err
+}
+
+func (l *loader) loadFiles(records []fileRecord, names []string) error {
+	var failed []*logFile
+	for _, record := range records {
+		name := formatFileName(record.Number)
+		file := &logFile{path: l.directory.getPath(name), record: record, state: fileRetired}
+		if _, exists := slices.BinarySearch(names, name); !exists {
+			l.recordLoss(record.Start, "a log file was deleted", file.path)
 			continue
 		}
-		s.lastFileNumber = max(s.lastFileNumber, number)
-		err = s.retryMediaErrors(path, func() error { return s.loadFile(path, s.expectedCounts) })
-		switch {
-		case errors.Is(err, ErrCorrupt):
-			s.config.Logger.Error("log file is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
-			hasLoss = true
-		case fileio.IsMediaError(err) && strings.HasSuffix(name, unreadableSuffix):
-			s.config.Logger.Warn("log file is still unreadable; delete it once the cluster is healthy", "file", path, "error", err)
-			skippedPaths = append(skippedPaths, path)
-			if suspended.mayDependOn(name) && s.hasBadSector(path) {
-				suspended = suspension{}
-			}
-		case fileio.IsMediaError(err):
-			s.config.Logger.Error("log file is unreadable; earlier segments count as lost on this node", "file", path, "error", err)
-			unreadablePaths, unreadableNames = append(unreadablePaths, path), append(unreadableNames, name+unreadableSuffix)
-			hasLoss = hasLoss || s.hasBadSector(path)
-		case err != nil:
-			return fmt.Errorf("%s: %w", path, err)
-		default:
-			suspended.markReadable(name)
-		}
-	}
-	if hasLoss {
-		suspended, history, unreadableNames = suspension{}, nil, nil
-	} else if areCountsLost { // Only the unreadable history shows whether they are required.
-		suspended.LacksCounts = true
-	}
-	if err := s.renameRecoveredFiles(); err != nil { // recordBoot syncs the directory.
-		return err
-	}
-	if history, err = s.updateSuspension(s.compareUnreadCounts(suspended), history, unreadableNames); err != nil {
-		return err
-	}
-	if err := s.recordBoot(history, counts); err != nil {
-		return err
-	}
-	s.addUnreadableFiles(append(skippedPaths, s.renameUnreadableFiles(unreadablePaths)...))
-	defer s.createReserveFiles() // The manifest needs the space more.
-	return s.writeManifest()
-}
-
-// renameUnreadableFiles adds unreadableSuffix to paths where it can, and returns the resulting paths.
-func (s *Store) renameUnreadableFiles(paths []string) (currentPaths []string) {
-	for _, path := range paths {
-		if err := s.config.FS.Rename(path, path+unreadableSuffix); err != nil {
-			s.config.Logger.Error("cannot rename unreadable log file", "file", path, "error", err)
+		l.files = append(l.files, file)
+		load := func() error { return l.loadFile(file, file.readContent) }
+		var err error
+		if record.WasUnreadable || record.State == recordFree {
+			err = load()
 		} else {
-			path += unreadableSuffix
+			err = l.retryMediaErrors(file.path, load)
 		}
-		currentPaths = append(currentPaths, path)
+		if fileio.IsMediaError(err) {
+			l.config.Logger.Error("log file is unreadable; earlier segments count as lost on this node until their records are read", "file", file.path, "error", err)
+			file.isDamaged, file.isUndecided, file.isLoading = true, record.State != recordFree, record.State != recordFree
+			file.record.WasUnreadable, failed = true, append(failed, file)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", file.path, err)
+		}
 	}
-	return currentPaths
+	ctx, cancel := context.WithTimeout(context.Background(), partialLoadTimeout)
+	defer cancel()
+	for _, file := range failed {
+		if file.isUndecided && ctx.Err() == nil {
+			_ = l.loadReadablePages(ctx, file) // reloadUndecidedFiles repeats a failed load.
+		}
+	}
+	return nil
 }
 
-// loadCounts reads the counts file for a start. If isRequired, a damaged one is a loss, and an unreadable one suspends the history.
-func (s *Store) loadCounts(isRequired bool) (counts storedCounts, isLost bool, unreadableNames []string, err error) {
-	s.counts.isRequired.Store(isRequired)
-	err = s.retryMediaErrors(s.getCountsPath(), func() (err error) {
-		counts, err = s.readCounts(countsFileName)
-		return err
-	})
-	switch {
-	case err != nil && !fileio.IsMediaError(err):
-		return counts, false, nil, err
-	case isRequired && err != nil:
-		s.config.Logger.Error("log entry counts are unreadable; earlier segments count as lost on this node", "file", s.getCountsPath(), "error", err)
-		unreadableNames = []string{s.getUnreadName(countsFileName)}
-	case isRequired && !counts.isComplete:
-		isLost = true
+// recordLoss makes the segments of all boots up to start count as lost. The superblock has that before it lacks the evidence.
+func (l *loader) recordLoss(start startNumber, cause, path string) {
+	l.mutex.Lock()
+	isNew := start > l.history.LostThrough
+	l.history.LostThrough = max(l.history.LostThrough, start)
+	l.mutex.Unlock()
+	if isNew {
+		l.config.Logger.Error(cause+"; earlier segments count as lost on this node", "file", path)
 	}
-	return counts, isLost, unreadableNames, nil
 }
 
-// retryMediaErrors repeats read while it gives an I/O error. All reads of a start share one
-// timeout, and a file that an earlier start has counted as lost gets none.
-func (s *Store) retryMediaErrors(path string, read func() error) error {
+// retryMediaErrors repeats read while it gives an I/O error. All reads of a start share one timeout.
+func (l *loader) retryMediaErrors(path string, read func() error) error {
 	for {
 		err := read()
-		if !fileio.IsMediaError(err) || strings.HasSuffix(path, unreadableSuffix) {
+		if !fileio.IsMediaError(err) {
 			return err
 		}
-		if s.firstMediaErrorTime.IsZero() {
-			s.firstMediaErrorTime = time.Now()
-			s.config.Logger.Warn("cannot read the log; retrying", "file", path, "error", err)
+		if l.firstMediaErrorTime.IsZero() {
+			l.firstMediaErrorTime = time.Now()
+			l.config.Logger.Warn("cannot read the log; retrying", "file", path, "error", err)
 		}
-		if time.Since(s.firstMediaErrorTime) >= mediaErrorTimeout {
+		if time.Since(l.firstMediaErrorTime) >= mediaErrorTimeout {
 			return err
 		}
 		time.Sleep(mediaErrorRetryInterval)
 	}
 }
 
-// renameRecoveredFiles removes unreadableSuffix from the loaded files. Otherwise they would
-// be reused under that name, and a later I/O error would not count as a loss.
-func (s *Store) renameRecoveredFiles() error {
-	for _, file := range s.retiredFiles {
-		if path, hasSuffix := strings.CutSuffix(file.path, unreadableSuffix); hasSuffix {
-			if err := s.config.FS.Rename(file.path, path); err != nil {
-				return err
-			}
-			file.path = path
-		}
-	}
-	return nil
-}
-
-func (s *Store) createDirectory() error {
-	fileSystem, directory := s.config.FS, s.config.Directory
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return fileio.SyncDirectory(fileSystem, fileSystem.PathDir(directory))
-}
-
-func (s *Store) lockDirectory() (err error) {
-	if err := s.createDirectory(); err != nil {
-		return err
-	}
-	s.directoryLock, err = s.config.FS.Lock(s.config.FS.PathJoin(s.config.Directory, "LOCK"))
-	return err
-}
-
-// loadFile retires a file and indexes its valid entries, also if it then returns ErrCorrupt.
-func (s *Store) loadFile(path string, counts entryCounts) error {
-	handle, err := s.openHandle(path)
-	if err != nil {
-		return err
-	}
-	file := &logFile{path: path, handle: handle}
-	content, err := file.readContent()
-	if err != nil {
-		return errors.Join(err, handle.Close())
-	}
-	s.files, s.retiredFiles = append(s.files, file), append(s.retiredFiles, file)
-	s.fileBytes += file.size
-	file.usedSize = int64(measureUsedSize(content))
-	err = s.scanFile(file, content, counts, s.indexEntryLocked)
-	file.isDamaged = err != nil
-	return err
-}
-
-func (s *Store) indexEntryLocked(stored entry, located location) {
-	target := s.ensureSegmentLocked(stored.volume, stored.segment)
-	target.isUsed = true
-	s.insertLocationLocked(target, located)
-}
-
-// scanFile sets file.salt and file.synced, and visits the valid batches of content, also if it then returns ErrCorrupt.
-func (s *Store) scanFile(file *logFile, content []byte, counts entryCounts, visit func(entry, location)) (err error) {
-	if file.salt, err = decodeFileHeader(content); errors.Is(err, ErrUnknownFormat) {
-		return err
-	} else if err != nil {
-		var isFound bool
-		if file.salt, isFound = findEntrySalt(content, counts); !isFound {
+// loadFile judges a file, and indexes its valid entries that have no copy in an intact file.
+func (l *loader) loadFile(file *logFile, read func(size int) (fileContent, error)) error {
+	if file.handle == nil {
+		if err := file.open(&l.config); err != nil {
 			return err
 		}
 	}
-	hasGap := scanEntries(content, file.salt, func(offset int, stored entry) {
-		file.synced = syncedEntries{salt: file.salt, count: file.synced.count + 1}
-		if stored.batch.Count > 0 {
-			visit(stored, s.locateBatch(stored.batch, file, offset))
-		}
-	})
-	if hasGap || file.synced.count < counts[file.salt] || file.isTruncated() {
-		return ErrCorrupt
-	}
-	return err
-}
-
-// findEntrySalt returns the salt of the first valid group, for a file without a valid header. Payload can imitate a group on any page but the
-// first, so the salt of a later one must be in counts. It may be from an earlier use of the file, whose batches the next sweep discards again.
-func findEntrySalt(content []byte, counts entryCounts) (_ salt, isFound bool) {
-	for offset := pageSize; offset+entryHeaderSize <= len(content); offset += pageSize {
-		if candidate := salt(byteOrder.Uint64(content[offset:])); offset == pageSize || counts[candidate] > 0 {
-			if _, isValid := decodeEntry(content[offset:], candidate); isValid {
-				return candidate, true
-			}
-		}
-	}
-	return 0, false
-}
-
-// prepareRead sets f.size and f.identity, and makes later reads return only synced content.
-func (f *logFile) prepareRead() error {
-	info, err := f.handle.Stat()
+	size := int(min(file.identity.Size(), fileSizeLimit))
+	content, err := read(size)
 	if err != nil {
 		return err
 	}
-	f.size, f.identity = info.Size(), info
-	// A killed process can leave unsynced entries, which a recovery would count as copies.
-	if err := f.handle.SyncData(); err != nil {
-		return err
+	var entries []entry
+	var locations []location
+	result := scanFile(file.record, content, func(found entry, bodyOffset int) {
+		if found.batch.Count > 0 {
+			entries, locations = append(entries, found), append(locations, l.index.locateBatch(found.batch, file, bodyOffset))
+		}
+	})
+	if result.isNewer {
+		l.recordLoss(l.history.Start-1, "a log file is newer than the superblock", file.path)
+	} else if result.isLost {
+		l.recordLoss(result.record.Start, "a log file is corrupt or truncated", file.path)
 	}
-	fileio.EvictRange(f.handle, 0, 0) // Without direct I/O, a failed sync leaves clean pages that are not on the disk.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.fileBytes += int64(size - file.size)
+	file.size, file.record, file.validEnd, file.dirtyEnd = size, result.record, result.validEnd, result.dirtyEnd
+	file.isUndecided, file.failedOffsets = result.isUndecided, content.failedOffsets
+	file.isDamaged = file.isDamaged || result.isLost || result.isUndecided || size == 0 || size%MinFileSize != 0
+	if !result.isUndecided && file.record.State != recordFree {
+		file.record.State, file.record.End, file.record.WasUnreadable = recordClosed, uint32(result.end), false
+	}
+	for index, found := range entries {
+		target := l.index.ensureSegmentLocked(found.volume, found.segment)
+		if target.isUsed = true; !target.hasIntactCopy(locations[index]) {
+			l.index.insertLocationLocked(target, locations[index])
+		}
+	}
+	if file.isDamaged {
+		notify.Send(l.wakeReplacer)
+	}
 	return nil
 }
 
-// readContent returns the synced content of the file.
-func (f *logFile) readContent() ([]byte, error) {
-	if err := f.prepareRead(); err != nil {
-		return nil, err
-	}
-	content := fileio.AllocateAligned(alignUp(int(f.size)))
-	count, err := f.handle.ReadAt(content, 0)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	return content[:count], nil
+func (l *loader) loadReadablePages(ctx context.Context, file *logFile) error {
+	l.setLoading(file, true)
+	defer func() { l.setLoading(file, ctx.Err() != nil) }()
+	return l.loadFile(file, func(size int) (fileContent, error) { return file.readPages(ctx, size) })
 }
 
-// measureUsedSize returns the end of the last page of content that is not all zeros.
-func measureUsedSize(content []byte) int {
-	end := alignUp(len(content))
-	for end > 0 && block.IsZeroContent(content[end-pageSize:min(end, len(content))]) {
-		end -= pageSize
+func (l *loader) setLoading(file *logFile, isLoading bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file.isLoading = isLoading && file.isUndecided
+}
+
+// reloadUndecidedFiles repeats the reads that failed at the start, until none is left.
+func (l *loader) reloadUndecidedFiles() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-l.closing:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	var nextProbeTime time.Time
+	for files := l.listUndecidedFiles(); len(files) > 0 && l.waitForFileCheck(nil); files = l.listUndecidedFiles() {
+		startTime := time.Now()
+		if startTime.Before(nextProbeTime) {
+			continue
+		}
+		for _, file := range files {
+			if err := l.reloadFile(ctx, file); err != nil && !fileio.IsMediaError(err) {
+				failureLog.Do(func() {
+					l.config.Logger.Warn("cannot read a log file that was unreadable at the start yet", "error", err)
+				})
+			}
+		}
+		nextProbeTime = time.Now().Add(min(probeDelayFactor*time.Since(startTime), maxProbeDelay))
 	}
-	return end
+}
+
+func (t *fileTable) listUndecidedFiles() []*logFile {
+	return t.listFiles(func(file *logFile) bool { return file.isUndecided })
+}
+
+// reloadFile probes one failed page of an undecided file, and loads the file if that is readable.
+func (l *loader) reloadFile(ctx context.Context, file *logFile) error {
+	if _, err := l.config.FS.Stat(file.path); errors.Is(err, fs.ErrNotExist) {
+		l.recordLoss(file.record.Start, "an unreadable log file was deleted", file.path)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		file.isUndecided, file.isLoading = false, false
+		notify.Send(l.wakeReplacer)
+		return nil
+	} else if err != nil {
+		l.setLoading(file, false)
+		return err
+	}
+	if len(file.failedOffsets) > 0 && !file.isLoading {
+		offset := file.failedOffsets[0]
+		file.failedOffsets = append(file.failedOffsets[1:], offset)
+		if _, err := file.handle.ReadAt(fileio.AllocateAligned(pageSize), int64(offset)); fileio.IsMediaError(err) {
+			return nil
+		}
+	}
+	return l.loadReadablePages(ctx, file)
+}
+
+// CheckLoaded fails while the store searches a file with I/O errors for intact batches.
+func (s *Store) CheckLoaded() error {
+	if files := s.table.listFiles(func(file *logFile) bool { return file.isLoading }); len(files) > 0 {
+		return fmt.Errorf("still loading the readable pages of %s", files[0].path)
+	}
+	return nil
+}
+
+// CheckUnreadableFiles fails while a file remains that EraseDiscarded cannot erase, and from which discarded batches can return to the index.
+func (s *Store) CheckUnreadableFiles() error {
+	if files := s.table.listUndecidedFiles(); len(files) > 0 {
+		return fmt.Errorf("%s is unreadable and was not erased; delete it once the cluster is healthy", files[0].path)
+	}
+	return nil
 }

@@ -14,32 +14,33 @@ const (
 
 // paddingSelector decides whether the write of a group ends at a sector or fills its last page. A sector saves
 // nearly half of the bytes of a lone 4 KiB commit, but a disk with larger internal sectors may first have to read the page.
-// So the first commits alternate, and their durations decide. The current commit owns the selector.
+// So the first commits alternate, and their durations decide.
 type paddingSelector struct {
 	sectorDurations, pageDurations []time.Duration
-	usesPages                      bool
+	usesPages, isDecided           bool
 }
 
-// computeWriteLength pads the length of a group.
-func (p *paddingSelector) computeWriteLength(length, sectorSize int) int {
-	if p.usesPages {
-		return alignUp(length)
+// selectPages reports whether the next group, of length bytes, fills its last page.
+func (p *paddingSelector) selectPages(length int) bool {
+	if !p.isDecided && length <= MaxSmallBodySize {
+		p.usesPages = !p.usesPages
 	}
-	return (length + sectorSize - 1) / sectorSize * sectorSize
+	return p.usesPages
 }
 
-// recordCommit takes the argument of the last computeWriteLength, and the duration of that write and its sync.
-func (p *paddingSelector) recordCommit(length int, duration time.Duration) {
+// recordCommit takes the argument and result of selectPages, and the duration of that write and its sync.
+func (p *paddingSelector) recordCommit(length int, usedPages bool, duration time.Duration) {
 	switch {
-	case len(p.pageDurations) == paddingSampleCount || length > MaxSmallBodySize:
-	case !p.usesPages:
-		p.sectorDurations, p.usesPages = append(p.sectorDurations, duration), true
+	case p.isDecided || length > MaxSmallBodySize:
+		return
+	case usedPages:
+		p.pageDurations = append(p.pageDurations, duration)
 	default:
-		p.pageDurations, p.usesPages = append(p.pageDurations, duration), false
-		if len(p.pageDurations) == paddingSampleCount {
-			withPages := computeMedian(p.pageDurations)
-			p.usesPages = computeMedian(p.sectorDurations) > withPages+withPages/paddingToleranceDivisor
-		}
+		p.sectorDurations = append(p.sectorDurations, duration)
+	}
+	if p.isDecided = min(len(p.pageDurations), len(p.sectorDurations)) >= paddingSampleCount; p.isDecided {
+		withPages := computeMedian(p.pageDurations)
+		p.usesPages = computeMedian(p.sectorDurations) > withPages+withPages/paddingToleranceDivisor
 	}
 }
 

@@ -12,14 +12,14 @@ import (
 )
 
 func TestPagesAreUsedOnlyWhereSectorsAreSlower(t *testing.T) {
-	const length, sectorSize = 4200, 512
-	for sectorDuration, expected := range map[time.Duration]int{90: 4608, 110: 4608, 200: 8192} {
+	const length = 4608
+	for sectorDuration, expected := range map[time.Duration]bool{90: false, 110: false, 200: true} {
 		var selector paddingSelector
 		for range 3 * paddingSampleCount {
-			durations := map[int]time.Duration{4608: sectorDuration, 8192: 100}
-			selector.recordCommit(length, durations[selector.computeWriteLength(length, sectorSize)])
+			usesPages := selector.selectPages(length)
+			selector.recordCommit(length, usesPages, map[bool]time.Duration{false: sectorDuration, true: 100}[usesPages])
 		}
-		require.Equal(t, expected, selector.computeWriteLength(length, sectorSize))
+		require.Equal(t, [2]bool{expected, expected}, [2]bool{selector.selectPages(length), selector.selectPages(length)})
 	}
 }
 
@@ -42,31 +42,13 @@ func TestGroupsShareNoPageAndSurviveInReusedFiles(t *testing.T) {
 	}
 	before := store.getWrittenBytes()
 	store.appendRange(testSegment, 1, commitCount+1, bodySize)
-	sectorLength := new(paddingSelector).computeWriteLength(entryHeaderSize+bodySize, store.activeFile.sectorSize)
+	sectorLength := pageSize + store.committer.small.file.writeUnit
 	require.EqualValues(t, commitCount/2*(sectorLength+2*pageSize), store.getWrittenBytes()-before)
-	for _, stored := range store.segments[testSegment].locations {
-		require.Zero(t, stored.offset%pageSize)
+	for _, stored := range store.index.segments[testSegment].locations {
+		require.Zero(t, (stored.offset-entryHeaderSize)%(sectorsPerPage*payloadSize))
 	}
 	require.NoError(t, store.Close())
 	store = openRealStore(t, disk, firstBoot+1)
 	store.requireRecords(testSegment, commitCount)
 	require.Equal(t, IntegrityUnknown, store.sealAndVerify(testSegment).Integrity)
-}
-
-func TestSmallBatchOvertakesQueuedLargeOnes(t *testing.T) {
-	const largeCount = 8
-	disk := fileiotest.NewFS(t)
-	store := openRealStore(t, disk, firstBoot, testSegment, otherSegment)
-	_, resume := store.stallAppends(disk, keepDescriptor)
-	for sequence := id.Sequence(1); sequence <= largeCount; sequence++ {
-		require.NoError(t, store.startAppend(otherSegment, newBatch(sequence, MaxBodySize), 0, func(error) {}))
-	}
-	require.NoError(t, store.startAppend(testSegment, newBatch(4, 5000), 0, func(error) {}))
-	store.mutex.Lock()
-	nextEntryCount := len(store.queue[0].entries)
-	store.mutex.Unlock()
-	require.Equal(t, 4, nextEntryCount, "sequences 2 to 4, and one large batch")
-	resume()
-	store.requireRecords(otherSegment, largeCount)
-	store.requireRecords(testSegment, 4)
 }

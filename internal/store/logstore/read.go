@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
@@ -22,84 +22,145 @@ const (
 // It stops at a gap, at the exclusive sequence end, or once it has maxBytes.
 // The result is empty if the store does not hold from.
 func (s *Store) ReadBatches(segmentID id.Segment, from, end id.Sequence, maxBytes int) ([]Batch, error) {
-	return s.readSelection(segmentID, func(source *segment) []location {
-		return slices.Clone(source.selectRun(from, end, maxBytes, func(stored *location) int { return int(stored.size) }))
+	return s.reader.readSelection(segmentID, func(source *segment) []location {
+		return source.selectRun(from, end, maxBytes, func(stored *location) int { return int(stored.size) })
 	})
 }
 
-// readSelection reads the batches that selectLocked chooses from a segment.
-func (s *Store) readSelection(segmentID id.Segment, selectLocked func(*segment) []location) ([]Batch, error) {
-	s.mutex.Lock()
-	if s.isClosed {
-		s.mutex.Unlock()
-		return nil, ErrClosed
-	}
-	var selected []location
-	source := s.segments[segmentID]
-	if source != nil {
-		selected = selectLocked(source)
-	}
-	for _, stored := range selected {
-		stored.file.readerCount++
-	}
-	s.workers.Add(1)
-	s.mutex.Unlock()
-	defer s.workers.Done()
-	defer s.releaseReaders(selected)
-	defer s.stalls.TrackOperation(s.config.Directory)()
-	return s.readLocations(source, selected)
-}
-
-func (s *Store) releaseReaders(locations []location) {
+// ReadSummaries is ReadBatches without a disk read. It returns at most one batch, whose
+// body joins the results of Config.Summarize for the stored batches that it spans.
+func (s *Store) ReadSummaries(segmentID id.Segment, from, end id.Sequence, maxBytes int) ([]Batch, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, stored := range locations {
-		if stored.file.readerCount--; stored.file.readerCount == 0 && stored.file.liveBytes == 0 {
-			notify.Send(s.wakeAllocator)
-		}
+	if s.isClosed {
+		return nil, ErrClosed
 	}
+	source := s.index.segments[segmentID]
+	if source == nil {
+		return nil, nil
+	}
+	selected := source.selectRun(from, end, maxBytes, func(stored *location) int { return len(stored.summary) })
+	if len(selected) == 0 {
+		return nil, nil
+	}
+	joined := Batch{First: selected[0].first, Count: uint32(selected[len(selected)-1].end - selected[0].first)}
+	for index := range selected {
+		joined.Body = append(joined.Body, selected[index].summary...)
+	}
+	return []Batch{joined}, nil
 }
 
-// readLocations returns the batches before the first unreadable one, or an error if there is none.
-func (s *Store) readLocations(source *segment, locations []location) ([]Batch, error) {
+// reader reads batches, and reports the damage that it finds.
+type reader struct{ *fileTable }
+
+// bodyRange is the part of a batch to read. Its file is not reused meanwhile.
+type bodyRange struct {
+	location
+	record     fileRecord
+	start, end int
+}
+
+// getFileRange returns the bytes that are needed to verify the range.
+func (b *bodyRange) getFileRange() (start, end int) {
+	offset := int(b.offset)
+	if b.record.IsLegacy {
+		return offset - legacyHeaderSize, offset + b.getBodySize()
+	}
+	// An empty range still needs a sector.
+	return convertToFileRange(offset+min(b.start, b.end-1), offset+b.end)
+}
+
+// decode returns a copy of the range, from the bytes that getFileRange names.
+func (b *bodyRange) decode(data []byte) (body []byte, isValid bool) {
+	if b.record.IsLegacy {
+		decoded, _, isValid := decodeLegacyEntry(data, b.record.Generation)
+		if !isValid || decoded.batch.First != b.first || len(decoded.batch.Body) != b.getBodySize() {
+			return nil, false
+		}
+		return bytes.Clone(decoded.batch.Body[b.start:b.end]), true
+	}
+	fileStart, _ := b.getFileRange()
+	for offset := 0; offset < len(data); offset += sectorSize {
+		if decodeSector(data[offset:], (fileStart+offset)/sectorSize, b.record.Key, b.record.Generation).class != sectorCurrent {
+			return nil, false
+		}
+	}
+	body = make([]byte, b.end-b.start)
+	readStream(data, int(b.offset)+b.start-convertToStreamOffset(fileStart), body)
+	return body, true
+}
+
+// readSelection reads the batches that selectLocked chooses from a segment. It returns those before the first unreadable one, or an error if there is none.
+func (r *reader) readSelection(segmentID id.Segment, selectLocked func(*segment) []location) ([]Batch, error) {
+	r.mutex.Lock()
+	if r.isClosed {
+		r.mutex.Unlock()
+		return nil, ErrClosed
+	}
+	var ranges []bodyRange
+	source := r.index.segments[segmentID]
+	if source != nil {
+		for _, stored := range selectLocked(source) {
+			stored.file.readerCount++
+			ranges = append(ranges, bodyRange{location: stored, record: stored.file.record, end: stored.getBodySize()})
+		}
+	}
+	r.workers.Add(1)
+	r.mutex.Unlock()
+	defer r.workers.Done()
+	defer r.releaseRanges(ranges)
+	defer r.stalls.TrackOperation(r.config.Directory)()
+
 	var batches []Batch
 	var window readWindow
-	for index, stored := range locations {
-		encoded, err := window.readEntry(locations[index:])
-		if err == nil {
-			decoded, isValid := decodeEntry(encoded, stored.file.salt)
-			if isValid && decoded.segment == source.id && decoded.batch.First == stored.first {
-				decoded.batch.Body = bytes.Clone(decoded.batch.Body)
-				batches = append(batches, decoded.batch)
-				continue
+	for index := range ranges {
+		stored := &ranges[index]
+		body, err := window.readBody(ranges[index:])
+		if err != nil {
+			if err = r.recordReadError(source, stored.location, err); index > 0 {
+				break
 			}
+			start, _ := stored.getFileRange()
+			return nil, fmt.Errorf("read %s at offset %d: %w", stored.file.path, start, err)
 		}
-		if err == nil || errors.Is(err, io.EOF) { // Unlike an I/O error, a truncation is final.
-			err = ErrCorrupt
-			s.discardCorruptEntry(source, stored)
-		} else if fileio.IsMediaError(err) {
-			err = s.recordReadError(stored.file, err)
-		}
-		if index == 0 {
-			return nil, fmt.Errorf("read %s at offset %d: %w", stored.file.path, stored.offset, err)
-		}
-		break
+		batches = append(batches, Batch{First: stored.first, Count: uint32(stored.location.end - stored.first), Continued: stored.isContinued, Body: body})
 	}
 	return batches, nil
 }
 
-func (s *Store) discardCorruptEntry(source *segment, corrupt location) {
-	s.mutex.Lock()
+func (r *reader) releaseRanges(ranges []bodyRange) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range ranges {
+		ranges[index].file.readerCount--
+		r.index.reportIfUnusedLocked(ranges[index].file)
+	}
+}
+
+// recordReadError returns the error to report for a failed read of stored.
+func (r *reader) recordReadError(source *segment, stored location, err error) error {
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, io.EOF) { // Unlike an I/O error, a truncation is final.
+		r.discardCorruptEntry(source, stored)
+		return ErrCorrupt
+	}
+	if fileio.IsMediaError(err) && time.Since(r.markFileLost(stored.file, err)) >= mediaErrorTimeout {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return err
+}
+
+// discardCorruptEntry writes nothing. The next start finds the damage, or the superblock that no longer lists its file has HasDiscardedRecords.
+func (r *reader) discardCorruptEntry(source *segment, corrupt location) {
+	r.mutex.Lock()
 	source.damagedEnd = max(source.damagedEnd, corrupt.end)
 	source.isDamaged = source.damagedEnd-1 > source.published
-	corrupt.file.isDamaged = true
+	r.markDamagedLocked(corrupt.file)
 	if index := slices.Index(source.locations, corrupt); index >= 0 {
-		s.releaseLocationLocked(corrupt)
+		r.index.releaseLocationLocked(corrupt)
 		source.locations = slices.Delete(source.locations, index, index+1)
 	}
-	s.mutex.Unlock()
-	err := errors.Join(ErrCorrupt, s.eraseHistory())
-	s.config.Logger.Error("discarded a log entry", "file", corrupt.file.path, "offset", corrupt.offset, "error", err)
+	r.mutex.Unlock()
+	r.config.Logger.Error("discarded a log entry", "file", corrupt.file.path, "sequence", corrupt.first, "error", ErrCorrupt)
 }
 
 // readWindow holds the last page-aligned range that was read.
@@ -111,15 +172,15 @@ type readWindow struct {
 	hasFailed bool
 }
 
-// readEntry returns the bytes of locations[0]. A disk read also covers the nearby locations that follow.
-func (w *readWindow) readEntry(locations []location) ([]byte, error) {
-	target := locations[0]
-	start, end := int(target.offset), int(target.offset+target.size)
+// readBody returns the verified bytes of ranges[0]. A disk read also covers the nearby ranges that follow.
+func (w *readWindow) readBody(ranges []bodyRange) ([]byte, error) {
+	target := &ranges[0]
+	start, end := target.getFileRange()
 	if w.file != target.file || start < w.offset || end > w.offset+len(w.buffer) {
 		windowEnd := end
-		for _, next := range locations[1:] {
-			gap, nextEnd := int(next.offset)-windowEnd, int(next.offset+next.size)
-			if w.hasFailed || next.file != target.file || gap < 0 || gap > maxReadGap || nextEnd-start > readWindowSize {
+		for index := 1; index < len(ranges) && !w.hasFailed && ranges[index].file == target.file; index++ {
+			nextStart, nextEnd := ranges[index].getFileRange()
+			if nextEnd < windowEnd || nextStart-windowEnd > maxReadGap || nextEnd-start > readWindowSize {
 				break
 			}
 			windowEnd = nextEnd
@@ -133,10 +194,13 @@ func (w *readWindow) readEntry(locations []location) ([]byte, error) {
 		if w.buffer = w.buffer[:count]; w.offset+count < end {
 			if windowEnd > end {
 				w.hasFailed = true
-				return w.readEntry(locations)
+				return w.readBody(ranges)
 			}
 			return nil, err
 		}
 	}
-	return w.buffer[start-w.offset : end-w.offset], nil
+	if body, isValid := target.decode(w.buffer[start-w.offset : end-w.offset]); isValid {
+		return body, nil
+	}
+	return nil, ErrCorrupt
 }

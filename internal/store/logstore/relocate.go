@@ -29,74 +29,78 @@ const (
 
 // runRelocator copies the live batches of sparse files to the active file, so that a
 // volume that is not destaged does not retain the files of all others.
-func (s *Store) runRelocator() {
+func (m *maintainer) runRelocator() {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for {
 		select {
-		case <-s.wakeRelocator:
-		case <-s.closing:
+		case <-m.wakeRelocator:
+		case <-m.closing:
 			return
 		}
-		victim := s.selectSparseFile()
+		victim := m.selectSparseFile()
 		if victim == nil {
 			continue
 		}
-		if err := s.relocateFile(context.Background(), victim, nil); err == nil {
-			notify.Send(s.wakeRelocator)
+		if err := m.relocateFile(context.Background(), victim, nil); err == nil {
+			notify.Send(m.wakeRelocator)
 		} else if !errors.Is(err, ErrClosed) {
-			failureLog.Do(func() { s.config.Logger.Warn("cannot relocate log file", "file", victim.path, "error", err) })
+			failureLog.Do(func() { m.config.Logger.Warn("cannot relocate log file", "file", victim.path, "error", err) })
 		}
 	}
 }
 
 // selectSparseFile returns the oldest sparse file, if there are too many. It leaves damaged files to runFileReplacer.
-func (s *Store) selectSparseFile() *logFile {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.spareFiles) > maxRelocatingSpareFiles {
+func (m *maintainer) selectSparseFile() *logFile {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.countSpareFilesLocked().getTotal() > maxRelocatingSpareFiles {
 		return nil
 	}
 	ratio := int64(sparseRatio)
-	if s.isShortOfSpaceLocked() || s.fileBytes > s.targetBytes/2 {
+	if m.isShortOfSpaceLocked() || m.fileBytes > m.targetBytes/2 {
 		ratio = urgentSparseRatio
 	}
 	var sparse []*logFile
-	for _, file := range s.retiredFiles {
-		if file.liveBytes > 0 && file.liveBytes < file.size/ratio && !file.isDamaged {
+	for _, file := range m.files {
+		if file.state == fileRetired && file.liveBytes > 0 && file.liveBytes < int64(file.size)/ratio && !file.isDamaged {
 			sparse = append(sparse, file)
 		}
 	}
-	if len(sparse) == 0 || len(sparse) <= maxSparseFiles && !s.isShortOfSpaceLocked() {
+	if len(sparse) == 0 || len(sparse) <= maxSparseFiles && !m.isShortOfSpaceLocked() {
 		return nil
 	}
 	return sparse[0]
 }
 
 // relocateFile is paced by flow, which is nil if commits need the space.
-func (s *Store) relocateFile(ctx context.Context, victim *logFile, flow *scheduling.Flow) error {
-	s.mutex.Lock()
-	segments := slices.Collect(maps.Values(s.segments))
+func (m *maintainer) relocateFile(ctx context.Context, victim *logFile, flow *scheduling.Flow) error {
+	m.mutex.Lock()
+	segments := slices.Collect(maps.Values(m.index.segments))
+	if victim.state != fileRetired {
+		m.mutex.Unlock()
+		return nil
+	}
 	victim.readerCount++ // Otherwise victim could be recycled and become the destination.
-	s.mutex.Unlock()
-	defer s.releaseReaders([]location{{file: victim}})
+	m.mutex.Unlock()
+	defer m.releaseRanges([]bodyRange{{location: location{file: victim}}})
 
 	for _, source := range segments {
 		for from := id.Sequence(0); ; {
-			batches, err := s.readSelection(source.id, func(g *segment) []location { return g.selectInFile(victim, from) })
+			batches, err := m.readSelection(source.id, func(g *segment) []location { return g.selectInFile(victim, from) })
 			if err != nil {
 				return err
 			}
 			if len(batches) == 0 {
 				break
 			}
-			if err := s.commitBatches(context.Background(), source, batches, math.MaxInt64); err != nil {
+			if err := m.committer.commitBatches(context.Background(), source, batches, math.MaxInt64); err != nil {
 				return err
 			}
 			byteCount := 0
 			for _, batch := range batches {
 				from, byteCount = batch.GetEnd(), byteCount+len(batch.Body)
 			}
-			s.metrics.relocatedBytes.Add(float64(byteCount))
+			m.metrics.relocatedBytes.Add(float64(byteCount))
 			if err := flow.Acquire(ctx, byteCount); err != nil {
 				return err
 			}

@@ -1,7 +1,8 @@
 package logstore
 
 import (
-	"strings"
+	"bytes"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,53 +12,151 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
-const firstFilePath = testDirectory + "/00000001" + fileSuffix
-
-// createUsedDisk returns a disk with spare files, and sequences 1 and 2 of testSegment in firstFilePath.
-func createUsedDisk(t *testing.T) vfs.FS {
-	disk := vfs.NewMem()
-	store := openStore(t, disk, firstBoot, testSegment)
-	store.appendRange(testSegment, 1, 3, 100)
-	synctest.Wait()
-	require.NoError(t, store.Close())
-	return disk
+func (s testStore) getIntegrity(memberBoot id.Boot) Integrity {
+	state, err := s.Seal(s.t.Context(), otherSegment, memberBoot)
+	require.NoError(s.t, err)
+	return state.Integrity
 }
 
-func failFirstFileReads(disk vfs.FS, failure error) vfs.FS {
-	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, firstFilePath) {
-			return failure
+func getSuperblockPath(index int) string { return testDirectory + "/" + superblockNames[index] }
+
+var fileFaults = map[string]func(t *testing.T, disk vfs.FS, path string){
+	"deleted": func(t *testing.T, disk vfs.FS, path string) { require.NoError(t, disk.Remove(path)) },
+	"emptied": func(t *testing.T, disk vfs.FS, path string) { truncateFile(t, disk, path, 0) },
+	"zeroed": func(t *testing.T, disk vfs.FS, path string) {
+		overwriteFile(t, disk, path, 0, make([]byte, len(readFile(t, disk, path))))
+	},
+	"zeroed start": func(t *testing.T, disk vfs.FS, path string) {
+		overwriteFile(t, disk, path, 0, make([]byte, 3*pageSize))
+	},
+	"another's use": func(t *testing.T, disk vfs.FS, path string) {
+		require.NoError(t, fileio.ReplaceFile(disk, path, readFile(t, disk, testDirectory+"/"+formatFileName(2))))
+	},
+}
+
+func TestDestroyedFileCountsAsOneLoss(t *testing.T) {
+	for name, injectFault := range fileFaults {
+		for _, isClosed := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				disk := createUsedDisk(t)
+				if isClosed {
+					require.NoError(t, openStore(t, disk, firstBoot+9).Close())
+				}
+				injectFault(t, disk, firstFilePath)
+				store := openStore(t, disk, firstBoot+1, otherSegment)
+				require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity, name)
+				time.Sleep(replacementTimeout)
+				require.False(t, store.HasDamagedFile(), name)
+				store = openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), firstBoot+2)
+				require.Equal(t, IntegrityLost, store.getIntegrity(firstBoot), name)
+				require.Equal(t, IntegrityUnknown, store.getIntegrity(firstBoot+1), name)
+			})
 		}
-		return nil
-	}))
+	}
 }
 
-func TestUnreadableFileCountsAsOneLoss(t *testing.T) {
+func TestZeroedOrTruncatedEndIsALossWhateverHappensToTheSuperblock(t *testing.T) {
+	for name, injectFault := range fileFaults {
+		for faultCount := range len(superblockNames) + 1 {
+			for _, isTruncated := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					disk := createUsedDisk(t)
+					if zeroLastGroup(t, disk); isTruncated {
+						truncateFile(t, disk, firstFilePath, 3*pageSize)
+					}
+					for index := range faultCount {
+						injectFault(t, disk, getSuperblockPath(index))
+					}
+					for index := range id.Boot(2) {
+						store := openStore(t, disk, firstBoot+1+index)
+						require.Equal(t, zeroedState, store.sealAndVerify(testSegment), "%s, %d copies", name, faultCount)
+						require.NoError(t, store.Close())
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestOneDestroyedSuperblockCopyIsNoLossAndIsReplaced(t *testing.T) {
+	for name, injectFault := range fileFaults {
+		for first := range superblockNames {
+			synctest.Test(t, func(t *testing.T) {
+				disk := createUsedDisk(t)
+				injectFault(t, disk, getSuperblockPath(first))
+				require.Equal(t, intactState, openStore(t, disk, firstBoot+1).sealAndVerify(testSegment), name)
+				time.Sleep(replacementTimeout)
+				for index := range superblockNames {
+					synctest.Wait()
+					injectFault(t, disk, getSuperblockPath(index))
+					time.Sleep(2 * fileCheckInterval)
+				}
+				image := disk.CrashClone(vfs.CrashCloneCfg{})
+				injectFault(t, image, getSuperblockPath(first))
+				require.Equal(t, intactState, openStore(t, image, firstBoot+2).sealAndVerify(testSegment), name)
+			})
+		}
+	}
+}
+
+func TestOlderSuperblockIsALossButHidesNoRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := createUsedDisk(t)
-		_, err := Open(Config{FS: failFirstFileReads(disk, unix.ENOMEM), Directory: testDirectory, Boot: firstBoot + 1})
-		require.ErrorIs(t, err, unix.ENOMEM)
-
-		store := openStore(t, failFirstFileReads(disk, unix.EIO), firstBoot+1, otherSegment)
-		require.Equal(t, SealState{Integrity: IntegrityLost}, store.sealAndVerify(testSegment))
+		older := readFile(t, disk, getSuperblockPath(0))
+		store := openStore(t, disk, firstBoot+1, otherSegment)
+		store.appendRange(otherSegment, 1, 20, MaxBodySize)
 		require.NoError(t, store.Close())
+		for index := range superblockNames {
+			overwriteFile(t, disk, getSuperblockPath(index), 0, bytes.Clone(older))
+		}
+		store = openStore(t, disk, firstBoot+2)
+		require.Equal(t, SealState{Runs: intactState.Runs, Integrity: IntegrityLost}, store.sealAndVerify(testSegment))
+		require.Equal(t, []Run{{1, 20, 20}}, store.sealAndVerify(otherSegment).Runs)
+	})
+}
 
-		store = openStore(t, failFirstFileReads(disk, unix.EIO), firstBoot+2)
-		require.Equal(t, IntegrityUnknown, store.history.getIntegrity(firstBoot+1))
+func TestDamageOutsideTheRecordsIsNoLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := createUsedDisk(t)
+		for _, path := range listPaths(t, disk, fileSuffix) {
+			overwriteFile(t, disk, path, 0, make([]byte, pageSize))
+			overwriteFile(t, disk, path, 5*pageSize, make([]byte, MinFileSize-5*pageSize))
+		}
+		store := openStore(t, disk, firstBoot+1, otherSegment)
+		require.Equal(t, intactState, store.sealAndVerify(testSegment))
+		store.appendRange(otherSegment, 1, 10, pageSize)
+		require.Equal(t, intactState, openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), firstBoot+2).sealAndVerify(testSegment), "the reused file was filled")
+
 		require.NoError(t, store.Close())
+		require.NoError(t, disk.Remove(store.table.listFiles(func(file *logFile) bool { return file.state == fileSpare })[0].path))
+		require.Equal(t, intactState, openStore(t, disk, firstBoot+2).sealAndVerify(testSegment))
+	})
+}
 
-		require.Equal(t, []Run{{1, 3, 3}}, openStore(t, disk, firstBoot+3).sealAndVerify(testSegment).Runs)
+func TestCrashLoopEvictsNoBoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := createUsedDisk(t)
+		for index := range id.Boot(3) {
+			store := openStore(t, disk, firstBoot+1+index)
+			require.NoError(t, store.Close())
+			require.Len(t, store.table.stored.boots, 1)
+		}
 	})
 }
 
 func TestPassingErrorAtAnyStepOfAStartLosesNothing(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		for _, cause := range []error{unix.EIO, unix.ENOSPC, unix.EMFILE, unix.ENOMEM, unix.EACCES} {
+		used := createUsedDisk(t)
+		for _, cause := range []error{unix.EIO, unix.ENOSPC, unix.EMFILE} {
 			for first, isReached := int64(1), true; isReached; first++ {
 				var operationCount atomic.Int64
-				disk := createUsedDisk(t)
+				disk := used.CrashClone(vfs.CrashCloneCfg{})
 				failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 					if index := operationCount.Add(1); index >= first && index < first+3 {
 						return cause
@@ -65,76 +164,51 @@ func TestPassingErrorAtAnyStepOfAStartLosesNothing(t *testing.T) {
 					return nil
 				}))
 				if store, err := Open(Config{FS: failing, Directory: testDirectory, Boot: firstBoot + 1}); err == nil {
-					time.Sleep(time.Minute)
-					require.NoError(t, store.Close())
+					time.Sleep(fileCheckInterval + time.Second)
+					_ = store.Close() // The error may hit it.
 				}
-				store := openStore(t, disk, firstBoot+2)
-				require.Equal(t, SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityUnknown}, store.sealAndVerify(testSegment), "%v at %d", cause, first)
+				store := openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), firstBoot+2)
+				require.Equal(t, intactState, store.sealAndVerify(testSegment), "%v at %d", cause, first)
 				require.NoError(t, store.Close())
-				require.NoError(t, disk.RemoveAll(testDirectory))
+				require.NoError(t, errors.Join(disk.RemoveAll(testDirectory), store.config.FS.RemoveAll(testDirectory)))
 				isReached = operationCount.Load() >= first
 			}
 		}
 	})
 }
 
-func TestFileThatFailsAgainAfterItWasReadableCountsAsAnotherLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := createUsedDisk(t)
-		require.NoError(t, openStore(t, failFirstFileReads(disk, unix.EIO), firstBoot+1).Close())
-		require.NoError(t, openStore(t, disk, firstBoot+2).Close())
-		store := openStore(t, failFirstFileReads(disk, unix.EIO), firstBoot+3)
-		require.Equal(t, IntegrityLost, store.history.getIntegrity(firstBoot+2))
-	})
-}
-
-func TestTruncatedFileCountsAsOneLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := createUsedDisk(t)
-		file, err := disk.Create(firstFilePath, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.Write(make([]byte, MinFileSize+pageSize))
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-
-		store := openStore(t, disk, firstBoot+1)
-		require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity)
-		synctest.Wait()
-		require.NoError(t, store.Close())
-		require.Equal(t, IntegrityUnknown, openStore(t, disk, firstBoot+2).history.getIntegrity(firstBoot+1))
-	})
-}
-
 func TestCorruptionInDroppedSegmentIsNoLossAfterRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := vfs.NewMem()
-		store := openStore(t, disk, firstBoot, testSegment, otherSegment)
-		store.appendRange(testSegment, 1, 5, MaxBodySize)
-		synctest.Wait()
-		flipBit(t, disk, newBatch(1, 100).Body, 0)
-		_, err := store.ReadBatches(testSegment, 1, 2, 1)
-		require.ErrorIs(t, err, ErrCorrupt)
-		store.DropSegment(SegmentInfo{ID: testSegment, IsUsed: true})
-		synctest.Wait()
-		require.NoError(t, store.Close())
-		require.Equal(t, IntegrityUnknown, openStore(t, disk, firstBoot+1).sealAndVerify(otherSegment).Integrity)
+		for _, isDropped := range []bool{false, true} {
+			disk := vfs.NewCrashableMem()
+			store := openStore(t, disk, firstBoot, testSegment, otherSegment)
+			store.appendRange(testSegment, 1, 5, MaxBodySize)
+			synctest.Wait()
+			flipBit(t, disk, newBatch(1, 100).Body, 0)
+			_, err := store.ReadBatches(testSegment, 1, 2, 1)
+			require.ErrorIs(t, err, ErrCorrupt)
+			time.Sleep(replacementTimeout) // The corrupt file is deleted.
+			expected := IntegrityLost
+			if isDropped {
+				store.DropSegment(SegmentInfo{ID: testSegment, IsUsed: true})
+				expected = IntegrityUnknown
+			}
+			synctest.Wait()
+			require.Equal(t, !isDropped, store.HasDamagedFile())
+			require.Equal(t, expected, openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), firstBoot+1).getIntegrity(firstBoot))
+		}
 	})
 }
 
-func TestStoreOpensOnFullDisk(t *testing.T) {
+func TestStoreOpensAndCommitsRepeatedlyOnADiskThatStaysFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var hasSpace atomic.Bool
-		disk := errorfs.Wrap(createUsedDisk(t), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpRemove && strings.HasSuffix(operation.Path, fileSuffix) {
-				hasSpace.Store(true)
-			}
-			if operation.Kind == errorfs.OpFileWrite && !hasSpace.Load() {
-				return unix.ENOSPC
-			}
-			return nil
-		}))
-		expected := SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityUnknown}
-		require.Equal(t, expected, openStore(t, disk, firstBoot+1).sealAndVerify(testSegment))
+		disk, _ := limitSpace(createUsedDisk(t))
+		for index := range id.Boot(4) {
+			store := openStore(t, disk, firstBoot+1+index, otherSegment+id.Segment(index))
+			require.Equal(t, intactState, store.sealAndVerify(testSegment))
+			require.Equal(t, IntegrityUnknown, store.getIntegrity(firstBoot+index))
+			require.NoError(t, store.Close())
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package logstore
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/sys/fileio"
@@ -11,81 +12,73 @@ import (
 // Scrub removes the damage that the next start would take for a loss of all earlier segments.
 // If an unpublished batch is corrupt, HasDamagedSegment reports true afterwards.
 // If one is unreadable, HasDamagedFile does, until the batch is readable or published.
-func (s *Store) Scrub(ctx context.Context) error { return s.runUnlessStalled(ctx, s.scrubFiles) }
+func (s *Store) Scrub(ctx context.Context) error {
+	return s.runUnlessStalled(ctx, s.maintainer.scrubFiles)
+}
 
-func (s *Store) scrubFiles(ctx context.Context) error {
+// isUnreadable reports whether err means that the disk has failed a read, or that the file was truncated.
+func isUnreadable(err error) bool { return fileio.IsMediaError(err) || errors.Is(err, io.EOF) }
+
+func (m *maintainer) scrubFiles(ctx context.Context) error {
 	var readFailures error
-	err := s.eraseFiles(ctx, func(file *logFile) bool {
-		_ = s.checkLink(file) // The file is marked as damaged.
-		switch err := s.verifyFile(ctx, file); {
+	m.checkAllLinks()
+	err := m.eraseFiles(ctx, func(file *logFile) bool {
+		switch err := m.verifyFile(ctx, file); {
 		case errors.Is(err, ErrCorrupt):
-			s.config.Logger.Info("rewriting a log file that is corrupt or has changed during its scrub", "file", file.path)
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			file.usedSize = file.size // Even a file without entries needs a new header.
-			return true
+			m.config.Logger.Info("replacing a log file that is corrupt or has changed during its scrub", "file", file.path)
+			m.mutex.Lock()
+			m.markDamagedLocked(file)
+			m.mutex.Unlock()
 		case isUnreadable(err):
-			s.markFileLost(file, err)
-		case err != nil && slices.Contains(s.listAllFiles(), file):
+			m.markFileLost(file, err)
+		case err != nil && len(m.listFiles(func(other *logFile) bool { return other == file })) > 0:
 			readFailures = errors.Join(readFailures, err)
 		}
-		return s.isFileDamaged(file)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return file.isDamaged || file.record.IsLegacy // A relocation verifies its live batches.
 	})
-	if err := s.checkRunning(ctx); err != nil {
+	if err := m.checkRunning(ctx); err != nil {
 		return err
 	}
-	if isUnreadable(err) && s.HasDamagedFile() {
+	if isUnreadable(err) && len(m.listFiles(func(file *logFile) bool { return file.isDamaged })) > 0 {
 		err = nil // runFileReplacer repeats the attempt.
 	}
-	return errors.Join(err, readFailures, s.scrubCounts(), s.scrubHistory(), s.writeManifest())
+	return errors.Join(err, readFailures, m.storeSuperblock(true))
 }
 
-// verifyFile returns ErrCorrupt if the file lacks an entry that was synced before the call.
-// A concurrent commit or reuse can give that result too, which costs one needless rewrite.
-func (s *Store) verifyFile(ctx context.Context, file *logFile) error {
-	s.mutex.Lock()
-	expected := file.synced
-	s.mutex.Unlock()
-	content, err := s.readPaced(ctx, file)
-	if err != nil {
-		return err
+// verifyFile returns ErrCorrupt if a sector that was valid before the call is not, or if a synced group is incomplete.
+// A concurrent commit can give that result too, which costs one needless replacement.
+func (m *maintainer) verifyFile(ctx context.Context, file *logFile) error {
+	m.mutex.Lock()
+	expected, validEnd, isSkipped := file.record, file.validEnd, file.isDamaged || file.record.IsLegacy
+	if expected.State == recordOpen {
+		expected.State, expected.End = recordClosed, uint32(file.syncedEnd/pageSize)
 	}
-	storedSalt, err := decodeFileHeader(content)
-	if err != nil {
-		return err
+	m.mutex.Unlock()
+	if isSkipped {
+		return nil
 	}
-	var validCount uint32
-	hasGap := scanEntries(content, storedSalt, func(int, entry) { validCount++ })
-	if hasGap || storedSalt == expected.salt && validCount < expected.count {
-		return ErrCorrupt
-	}
-	return nil
-}
-
-func (s *Store) readPaced(ctx context.Context, file *logFile) ([]byte, error) {
-	content := fileio.AllocateAligned(alignUp(int(file.size)))
-	for offset := 0; offset < len(content); offset += backgroundChunkSize {
-		err := s.runPaced(ctx, func() error {
-			_, err := file.handle.ReadAt(content[offset:min(offset+backgroundChunkSize, len(content))], int64(offset))
+	content := fileContent{data: fileio.AllocateAligned(file.size)}
+	for offset := 0; offset < file.size; offset += backgroundChunkSize {
+		err := m.runPaced(ctx, func() error {
+			_, err := file.handle.ReadAt(content.data[offset:min(offset+backgroundChunkSize, file.size)], int64(offset))
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return content, nil
-}
-
-// scrubHistory replaces a missing, unreadable or outdated history file, once no file is damaged: the manifest may be missing too.
-func (s *Store) scrubHistory() error {
-	s.historyMutex.Lock()
-	defer s.historyMutex.Unlock()
-	content, err := s.readEnvelope(historyMagic, s.config.FS.PathJoin(s.config.Directory, historyFileName))
-	if s.isHistoryErased || err == nil && hasCountsFlag(content) == s.counts.isRequired.Load() {
-		return nil
+	sectors := content.decodeSectors(expected)
+	for index := range sectors {
+		sectors[index].syncedPages = 0 // A later group may have been synced after the read of its predecessor.
 	}
-	if s.checkAllLinks(); s.HasDamagedFile() {
-		return nil
+	m.mutex.Lock()
+	isReused := file.record.Generation != expected.Generation || file.record.State == recordFree
+	m.mutex.Unlock()
+	if slices.ContainsFunc(sectors[:validEnd/sectorSize], func(sector sectorInfo) bool { return sector.class == sectorInvalid }) ||
+		!isReused && judgeFile(expected, sectors).isLost {
+		return ErrCorrupt
 	}
-	return s.writeHistory(s.history)
+	return nil
 }

@@ -21,7 +21,7 @@ func TestScrubKeepsCorruptionOfPublishedRecordsFromLosingLaterOnes(t *testing.T)
 					require.NoError(t, store.appendBatch(testSegment, newBatch(sequence, bodySize)))
 				}
 				store.Trim(testSegment, published)
-				flipBit(t, disk, newBatch(corrupt, bodySize).Body, 0)
+				flipBit(t, disk, newBatch(corrupt, 100).Body, 0)
 
 				require.NoError(t, store.Scrub(t.Context()))
 				require.Equal(t, corrupt > published, store.HasDamagedSegment())

@@ -16,18 +16,6 @@ type Run struct {
 	RequestEnd id.Sequence
 }
 
-// Integrity says whether a store still has all that it acknowledged for a segment.
-type Integrity uint8
-
-const (
-	// IntegrityLost means that the disk was replaced or has corrupt entries.
-	IntegrityLost Integrity = iota
-	// IntegrityUnknown means that the process restarted, possibly on an older copy of its disk.
-	IntegrityUnknown
-	// IntegrityComplete means that the store never acknowledged an unpublished record that it lacks.
-	IntegrityComplete
-)
-
 // SealState is the content of a sealed segment.
 type SealState struct {
 	Runs      []Run
@@ -49,17 +37,20 @@ type SegmentInfo struct {
 // OpenSegment makes a new segment writable. It syncs an empty entry, so that a
 // store with a failing or stalled disk does not become a member.
 func (s *Store) OpenSegment(ctx context.Context, volume id.Volume, segmentID id.Segment) error {
-	result := make(chan error, 1)
+	if err := s.table.recordBoot(ctx); err != nil {
+		return err
+	}
+	result, small := make(chan error, 1), s.committer.small
 	s.mutex.Lock()
-	err := s.checkAdmissionLocked(s.config.MaxLiveBytes)
-	if err == nil && s.segments[segmentID] != nil {
+	err := s.committer.checkAdmissionLocked(small, s.config.MaxLiveBytes)
+	if err == nil && s.index.segments[segmentID] != nil {
 		err = ErrSealed
 	}
 	if err == nil {
-		target := s.ensureSegmentLocked(volume, segmentID)
+		target := s.index.ensureSegmentLocked(volume, segmentID)
 		target.isWritable = true
-		s.enqueueBatchLocked(s.reserveGroupLocked, target, Batch{}, func(err error) { result <- err })
-		s.wakeCommitterLocked()
+		small.enqueueBatchLocked(target, Batch{}, func(err error) { result <- err })
+		small.wakeLocked()
 	}
 	s.mutex.Unlock()
 	if err != nil {
@@ -81,36 +72,24 @@ func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequen
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	target := s.segments[segmentID]
+	target := s.index.segments[segmentID]
 	if target == nil || !target.isWritable {
 		return false, ErrSealed
 	}
-	if err := s.checkAdmissionLocked(s.config.MaxLiveBytes); err != nil {
-		return false, err
+	if mustStartCommit, err = s.committer.appendLocked(target, batch, done); err == nil {
+		target.isUsed, target.acknowledged = true, max(target.acknowledged, acknowledged)
 	}
-	if s.isOnLastFileLocked() {
-		return false, ErrFull
-	}
-	target.isUsed = true
-	target.acknowledged = max(target.acknowledged, acknowledged)
-	isScheduled := len(s.queue) > 0
-	reserveGroup := s.reserveGroupLocked
-	if len(batch.Body) <= MaxSmallBodySize && !batch.IsBulk {
-		reserveGroup = s.reserveSmallGroupLocked
-	}
-	s.enqueueBatchLocked(reserveGroup, target, batch, done)
-	if s.canStartAsyncCommitLocked() {
-		return !isScheduled, nil
-	}
-	s.wakeCommitterLocked()
-	return false, nil
+	return mustStartCommit, err
 }
+
+// StartCommit submits the queued appends. It blocks as fileio.StartSyncedWrite does.
+func (s *Store) StartCommit() { s.committer.startCommit() }
 
 // IsWritable reports whether a segment is open and not sealed.
 func (s *Store) IsWritable(segmentID id.Segment) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	target := s.segments[segmentID]
+	target := s.index.segments[segmentID]
 	return target != nil && target.isWritable && !s.isClosed
 }
 
@@ -123,11 +102,16 @@ func (s *Store) Seal(ctx context.Context, segmentID id.Segment, memberBoot id.Bo
 		s.mutex.Unlock()
 		return SealState{}, ErrClosed
 	}
-	if target := s.segments[segmentID]; target != nil && !defect.IsEnabled(defect.SkipSeal) {
+	target := s.index.segments[segmentID]
+	if target != nil && !defect.IsEnabled(defect.SkipSeal) {
 		target.isWritable = false
 	}
-	// An append that failed was not acknowledged, so its error does not affect the seal.
-	s.enqueueBarrierLocked(func(error) { result <- nil })
+	if target == nil || target.pendingCount == 0 {
+		result <- nil
+	} else { // An append that failed was not acknowledged, so its error does not affect the seal.
+		target.idleWaiters = append(target.idleWaiters, func(error) { result <- nil })
+		s.committer.wakeLanesLocked()
+	}
 	s.mutex.Unlock()
 	if err := waitForResults(ctx, result, 1); err != nil {
 		return SealState{}, err
@@ -135,8 +119,8 @@ func (s *Store) Seal(ctx context.Context, segmentID id.Segment, memberBoot id.Bo
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := SealState{Integrity: s.history.getIntegrity(memberBoot)}
-	if target := s.segments[segmentID]; target != nil {
+	state := SealState{Integrity: s.table.getIntegrityLocked(memberBoot)}
+	if target := s.index.segments[segmentID]; target != nil {
 		state.Runs, state.Acknowledged = target.listRuns(), target.acknowledged
 		if target.isDamaged {
 			state.Integrity = IntegrityLost
@@ -154,19 +138,22 @@ func (s *Store) CopyBatches(ctx context.Context, volume id.Volume, segmentID id.
 			return err
 		}
 	}
+	if err := s.table.recordBoot(ctx); err != nil {
+		return err
+	}
 	s.mutex.Lock()
-	target := s.ensureSegmentLocked(volume, segmentID)
+	target := s.index.ensureSegmentLocked(volume, segmentID)
 	target.isUsed = true
 	s.mutex.Unlock()
-	return s.commitBatches(ctx, target, batches, s.config.MaxLiveBytes+s.config.MaxLiveBytes/4)
+	return s.committer.commitBatches(ctx, target, batches, s.config.MaxLiveBytes+s.config.MaxLiveBytes/4)
 }
 
 // Trim discards the batches of a segment that have no record after through.
 func (s *Store) Trim(segmentID id.Segment, through id.Sequence) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if target := s.segments[segmentID]; target != nil {
-		s.trimSegmentLocked(target, through)
+	if target := s.index.segments[segmentID]; target != nil {
+		s.index.trimSegmentLocked(target, through)
 	}
 }
 
@@ -174,9 +161,9 @@ func (s *Store) Trim(segmentID id.Segment, through id.Sequence) {
 func (s *Store) DropSegment(info SegmentInfo) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if target := s.segments[info.ID]; target != nil && (info.IsUsed || !target.isUsed) {
-		s.trimSegmentLocked(target, math.MaxUint64)
-		delete(s.segments, info.ID)
+	if target := s.index.segments[info.ID]; target != nil && (info.IsUsed || !target.isUsed) {
+		s.index.trimSegmentLocked(target, math.MaxUint64)
+		delete(s.index.segments, info.ID)
 		if target.isDamaged {
 			notify.Send(s.wakeAllocator)
 		}
@@ -187,8 +174,8 @@ func (s *Store) DropSegment(info SegmentInfo) {
 func (s *Store) ListSegments() []SegmentInfo {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	infos := make([]SegmentInfo, 0, len(s.segments))
-	for _, stored := range s.segments {
+	infos := make([]SegmentInfo, 0, len(s.index.segments))
+	for _, stored := range s.index.segments {
 		info := SegmentInfo{ID: stored.id, Volume: stored.volume, IsUsed: stored.isUsed}
 		if len(stored.locations) > 0 {
 			info.Oldest = stored.locations[0].first

@@ -1,11 +1,13 @@
 // Package logstore keeps one node's copies of write log segments on disk.
 //
 // The batches of all volumes are group-committed into pre-written files, so a
-// commit is one overwrite and one sync. Memory holds only their locations and summaries.
+// commit is one overwrite and one sync. Every sector validates itself, and a superblock lists the files.
+// Memory holds only their locations and summaries.
 //
 // Invariants:
-//   - A batch is acknowledged, listed and readable only after it is synced to a file that still has its name and size,
-//     and the counts file includes it.
+//   - A batch is acknowledged, listed and readable only after it and all earlier groups of its file are synced.
+//   - A start tells damage to acknowledged records from a torn commit, and a deleted or truncated file from an unused one.
+//   - An I/O error changes nothing on disk.
 //   - Only a segment that this process opened, and has not sealed or dropped,
 //     accepts appends. Seals therefore need not be stored.
 //   - Seal returns after all accepted appends have been synced or have failed.
@@ -19,8 +21,6 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +47,11 @@ var (
 var ErrUnknownFormat = errors.New("unknown log format version")
 
 const (
+	// MinFileSize is the size of the first files of a store, in bytes.
+	MinFileSize = 1 << 20
+	// fileSizeLimit keeps page numbers within the 16 bits of a sector's trailer.
+	fileSizeLimit = 128 << 20
+
 	defaultMaxLiveBytes = 24 << 30
 	defaultMaxFileSize  = 8 << 20
 )
@@ -76,73 +81,24 @@ type Config struct {
 	Scheduler  *scheduling.Scheduler
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+
+	// allocateSpace defaults to fileio.AllocateSpace.
+	allocateSpace func(file vfs.File, size int64) error
 }
 
 // Store is the log storage of one node. It is safe for concurrent use.
 type Store struct {
-	config        Config
-	metrics       *metrics
+	*shared
 	directoryLock io.Closer
-	workers       sync.WaitGroup
-	closing       chan struct{}
-	wakeAllocator chan struct{}
-	wakeRelocator chan struct{}
-	counts        countsFile
-	// expectedCounts are the counts that earlier processes stored.
-	expectedCounts entryCounts
-	// A change of history needs both historyMutex and mutex.
-	history bootHistory
-	// suspended is the stored suspension. After Open, it belongs to runUnreadableFileLoader.
-	suspended suspension
-	// historyMutex orders the writes of the history file and guards isHistoryErased. It precedes mutex.
-	historyMutex    sync.Mutex
-	isHistoryErased bool
-	// manifestMutex orders the writes of the manifest. It precedes mutex.
-	manifestMutex sync.Mutex
-	// firstMediaErrorTime belongs to Open.
-	firstMediaErrorTime time.Time
-	// minFileBytes is Config.PreallocatedBytes after its limit.
-	minFileBytes int64
-	// lastFileNumber belongs to the allocator goroutine.
-	lastFileNumber uint64
-	eraseLock      *semaphore.Weighted
-	padding        paddingSelector
-	stalls         fileio.StallDetector
-	// maintenance paces erasures and scrubs.
-	maintenance *scheduling.Flow
-
-	mutex     sync.Mutex
-	isClosed  bool
-	segments  map[id.Segment]*segment
-	liveBytes int64
-
-	queue        []*group
-	idleGroups   []*group
-	isCommitting bool
-	// commitError is the result of the last commit, and probeError that of the last probeCommits.
-	commitError, probeError error
-	// lastSmallTime is the arrival of the last small append.
-	lastSmallTime time.Time
-	groupQueued   sync.Cond
-
-	// files has the files in all states.
-	files        []*logFile
-	activeFile   *logFile
-	spareFiles   []*logFile
-	retiredFiles []*logFile
-	// Only runUnreadableFileLoader changes unreadableFiles after Open.
-	unreadableFiles []*unreadableFile
-	// recycledFile is on its way from the retired files to the spare ones.
-	recycledFile *logFile
-	// erasedFile is the file that EraseDiscarded waits for. It is retired after its next commit, and not recycled.
-	erasedFile    *logFile
-	fileBytes     int64
-	targetBytes   int64
-	allocationErr error
-	fileAllocated sync.Cond
+	index         *index
+	table         *fileTable
+	committer     *committer
+	reader        *reader
+	maintainer    *maintainer
+	monitor       *monitor
 }
 
-// Open loads the store in config.Directory, or creates it. All segments that it finds are sealed.
+// Open loads the store in config.Directory, converts one of format version 1, or creates it. All segments that it finds are sealed.
 func Open(config Config) (*Store, error) {
 	if config.Directory == "" || config.Boot == 0 {
 		return nil, errors.New("logstore: Config.Directory and Config.Boot are required")
@@ -150,34 +106,40 @@ func Open(config Config) (*Store, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.MaxLiveBytes = cmp.Or(config.MaxLiveBytes, defaultMaxLiveBytes)
-	config.MaxFileSize = cmp.Or(config.MaxFileSize, defaultMaxFileSize)
+	config.MaxFileSize = min(cmp.Or(config.MaxFileSize, defaultMaxFileSize), fileSizeLimit)
+	if config.allocateSpace == nil {
+		config.allocateSpace = fileio.AllocateSpace
+	}
 
-	s := &Store{
-		config:        config,
-		targetBytes:   math.MaxInt64,
-		closing:       make(chan struct{}),
-		wakeAllocator: make(chan struct{}, 1),
-		wakeRelocator: make(chan struct{}, 1),
-		counts:        countsFile{lock: semaphore.NewWeighted(1), sectorSize: pageSize},
-		eraseLock:     semaphore.NewWeighted(1),
-		maintenance:   config.Scheduler.NewFlow(scheduling.ClassMaintenance),
-		segments:      make(map[id.Segment]*segment),
+	s := &Store{shared: newShared(config)}
+	s.index = &index{shared: s.shared, segments: make(map[id.Segment]*segment)}
+	s.table = &fileTable{
+		shared: s.shared, index: s.index, targetBytes: math.MaxInt64,
+		copiesLock: semaphore.NewWeighted(1), copies: superblockCopies{directory: s.directory},
 	}
-	s.groupQueued.L = &s.mutex
-	s.fileAllocated.L = &s.mutex
-	if err := s.loadDirectory(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open log store %s: %w", config.Directory, err), s.closeFiles())
+	s.committer = newCommitter(s.table)
+	s.reader = &reader{s.table}
+	s.maintainer = newMaintainer(s.reader, s.committer)
+	s.monitor = &monitor{committer: s.committer}
+	files := &loader{fileTable: s.table}
+	err := s.directory.createDirectory()
+	if err == nil {
+		s.directoryLock, err = config.FS.Lock(s.directory.getPath("LOCK"))
 	}
-	s.minFileBytes = s.limitPreallocation()
+	if err == nil {
+		if err = files.loadDirectory(); err != nil {
+			err = errors.Join(err, s.table.closeHandles(), s.directoryLock.Close())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open log store %s: %w", config.Directory, err)
+	}
 	s.metrics = newMetrics(config.Registerer, s)
-	for range committerCount {
-		s.workers.Go(s.runCommitter)
-	}
-	s.workers.Go(s.runAllocator)
-	s.workers.Go(s.runRelocator)
-	s.workers.Go(s.runDiskMonitor)
-	s.workers.Go(s.runFileReplacer)
-	s.workers.Go(s.runUnreadableFileLoader)
+	s.workers.Go((&allocator{fileTable: s.table, committer: s.committer, lastFileNumber: files.lastFileNumber}).run)
+	s.workers.Go(s.maintainer.runRelocator)
+	s.workers.Go(s.maintainer.runFileReplacer)
+	s.workers.Go(s.monitor.run)
+	s.workers.Go(files.reloadUndecidedFiles)
 	return s, nil
 }
 
@@ -186,39 +148,14 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	wasClosed := s.isClosed
 	s.isClosed = true
+	s.committer.wakeLanesLocked()
 	s.mutex.Unlock()
 	if wasClosed {
 		return nil
 	}
 	close(s.closing)
-	s.groupQueued.Broadcast()
-	s.fileAllocated.Broadcast()
 	s.workers.Wait()
-	return s.closeFiles()
-}
-
-func (s *Store) closeFiles() error {
-	var err error
-	for _, files := range [][]*logFile{s.spareFiles, s.retiredFiles} {
-		for _, file := range files {
-			err = errors.Join(err, file.handle.Close())
-		}
-	}
-	for _, file := range s.unreadableFiles {
-		if file.loaded != nil {
-			err = errors.Join(err, file.loaded.handle.Close())
-		}
-	}
-	if s.activeFile != nil {
-		err = errors.Join(err, s.activeFile.handle.Close())
-	}
-	if s.counts.handle != nil {
-		err = errors.Join(err, s.counts.handle.Close())
-	}
-	if s.directoryLock != nil {
-		err = errors.Join(err, s.directoryLock.Close())
-	}
-	return err
+	return errors.Join(s.table.close(), s.directoryLock.Close())
 }
 
 // Usage is the space that a store takes.
@@ -234,5 +171,5 @@ type Usage struct {
 func (s *Store) GetUsage() Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Usage{LiveBytes: s.liveBytes, FileBytes: s.fileBytes, SegmentCount: len(s.segments)}
+	return Usage{LiveBytes: s.index.liveBytes, FileBytes: s.table.fileBytes, SegmentCount: len(s.index.segments)}
 }

@@ -1,0 +1,82 @@
+package logstore
+
+import (
+	"time"
+
+	"github.com/varve-storage/varve/internal/sys/fileio"
+)
+
+// groupCapacity is the length of the largest group that fits in any file, between its first and its last page.
+const groupCapacity = MinFileSize - 2*pageSize
+
+// group is a set of entries that share one write and one sync.
+type group struct {
+	// sectors has groupCapacity bytes, whose payloads hold streamSize bytes of entries.
+	sectors    []byte
+	streamSize int
+	entries    []queuedEntry
+	waiters    []func(error)
+	// firstSmallTime is the arrival of the first small append, or zero if there is none.
+	firstSmallTime time.Time
+
+	// These fields are set when the group leaves the queue. Without a file, it has only err.
+	file                *logFile
+	record              fileRecord
+	offset, writeLength int
+	syncedEnd           int
+	usesPages           bool
+	startTime           time.Time
+	isDone              bool
+	err                 error
+}
+
+// queuedEntry has a location with no file, whose offset is relative to the group.
+type queuedEntry struct {
+	segment  *segment
+	location location
+}
+
+func (g *group) computeLength(addedStreamSize int) int {
+	_, length := convertToFileRange(0, g.streamSize+addedStreamSize)
+	return length
+}
+
+func (g *group) getEndOffset() int { return g.offset + alignUp(g.writeLength) }
+
+// encode returns the bytes to write. Each group starts on a page of its own, so a torn write cannot damage an earlier one.
+func (g *group) encode() (data []byte, release func()) {
+	length := endGroup(g.sectors, g.streamSize)
+	data, release = g.sectors[:g.writeLength], func() {}
+	if len(data) >= fileio.MinContiguousLength { // Contiguous memory saves the disk more time than the copy takes.
+		buffer := fileio.GetDirectBuffer(len(data))
+		data, release = append(buffer.Bytes[:0], data...), buffer.Release
+	}
+	stampSectors(data[:length], g.offset, g.record.Key, g.record.Generation, g.syncedEnd/pageSize)
+	encodeFiller(data[length:], g.offset+length, g.record.Key)
+	return data, release
+}
+
+// encodeEndPage returns the first page of an unwritten file in which g is synced. It overwrites g.sectors.
+func (g *group) encodeEndPage() []byte {
+	page := g.sectors[:pageSize]
+	clear(page)
+	stampSectors(page, 0, g.record.Key, g.record.Generation, g.getEndOffset()/pageSize)
+	return page
+}
+
+// startWrite runs done on another goroutine once a start would notice the loss of g.
+func (g *group) startWrite(done func(error)) {
+	if g.file == nil {
+		go done(g.err)
+		return
+	}
+	data, release := g.encode()
+	g.file.startSyncedWrite(data, g.offset, func(err error) {
+		release()
+		if err == nil && g.record.IsUnwritten {
+			g.file.startSyncedWrite(g.encodeEndPage(), 0, done)
+		} else {
+			done(err)
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package logstore
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/sys/fileio"
+)
+
+// fileCheckInterval separates the checks of the disk, and the attempts to replace damaged files.
+const fileCheckInterval = 2 * time.Second
+
+// shared is what all parts of a store have in common.
+type shared struct {
+	config    Config
+	directory directory
+	metrics   *metrics
+	stalls    fileio.StallDetector
+	// workers counts the goroutines and operations that use the files.
+	workers                                    sync.WaitGroup
+	closing                                    chan struct{}
+	wakeAllocator, wakeRelocator, wakeReplacer chan struct{}
+
+	// mutex is never held across I/O.
+	mutex    sync.Mutex
+	isClosed bool
+}
+
+func newShared(config Config) *shared {
+	return &shared{
+		config: config, directory: directory{config.FS, config.Directory}, closing: make(chan struct{}),
+		wakeAllocator: make(chan struct{}, 1), wakeRelocator: make(chan struct{}, 1), wakeReplacer: make(chan struct{}, 1),
+	}
+}
+
+// checkRunning fails once ctx has ended or the store is closing.
+func (s *shared) checkRunning(ctx context.Context) error {
+	select {
+	case <-s.closing:
+		return ErrClosed
+	default:
+		return context.Cause(ctx)
+	}
+}
+
+// waitForFileCheck returns after fileCheckInterval, or earlier if wake, which may be nil, has a value.
+func (s *shared) waitForFileCheck(wake <-chan struct{}) (isRunning bool) {
+	select {
+	case <-time.After(fileCheckInterval):
+	case <-wake:
+	case <-s.closing:
+		return false
+	}
+	return true
+}
+
+// runUnlessStalled is operation, but returns the error of a stalled disk instead of waiting for it. operation is then canceled.
+func (s *shared) runUnlessStalled(ctx context.Context, operation func(context.Context) error) error {
+	if err := s.stalls.GetError(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	s.mutex.Lock()
+	if s.isClosed {
+		result <- ErrClosed
+	} else {
+		s.workers.Go(func() { result <- operation(ctx) })
+	}
+	s.mutex.Unlock()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(fileCheckInterval):
+			if err := s.stalls.GetError(); err != nil {
+				return err
+			}
+		}
+	}
+}
