@@ -1,5 +1,7 @@
 # Log files
 
+The salt, the detection of torn writes and the boot history are reversed by [A log that proves its own end](self-proving-log.md).
+
 ## Problem
 
 A member must sync the batches of many volumes at the cost of one overwrite, keep no payloads in memory, start with little

@@ -1,5 +1,7 @@
 # An interrupted rollback on a full disk counts as a loss (open)
 
+Reversed by [A log that proves its own end](../self-proving-log.md).
+
 Found by a model testing the fixes of the write log, with random power losses, full disks and changes of release. All nodes were rolled back to 0.2.0 on full XFS disks, lost power during that start, and were upgraded again. The attach failed with `log records are lost`. `volume salvage` kept the flushed write.
 
 **Cause.** On a full disk, 0.2.0 deletes an empty log file to make room for `boots`. It does not know the manifest. If it stops before it has stored its boot, the manifest still counts as current, and lists a missing file.

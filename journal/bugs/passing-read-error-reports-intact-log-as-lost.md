@@ -1,5 +1,7 @@
 # A passing read error made an intact log count as lost
 
+Reversed by [A log that proves its own end](../self-proving-log.md).
+
 Found by a model testing the core.
 
 ## Symptom

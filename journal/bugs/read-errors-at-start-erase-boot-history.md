@@ -1,5 +1,7 @@
 # Read errors at a start erased the boot history permanently
 
+Reversed by [A log that proves its own end](../self-proving-log.md).
+
 Found by a model testing the core under faults, from the code. Three nodes could not read their log files for 30 s at a start. Every attach then failed with `log records are lost`, also after a restart with all files readable.
 
 **Cause.** The start treated an I/O error like corruption, and emptied `boots`. A later start loaded the records again, but nothing showed that they were complete.

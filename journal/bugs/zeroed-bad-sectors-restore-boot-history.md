@@ -1,5 +1,7 @@
 # Zeroed bad sectors restored the boot history
 
+Reversed by [A log that proves its own end](../self-proving-log.md).
+
 Found by a model testing the last fixes of logs, voters and the full pool. Two holders of a log lost their disks, and the third started with bad sectors in its last entries. The attach reported lost records. After those sectors were overwritten with zeros and the node restarted, the attach succeeded with 10 of 20 flushed writes.
 
 **Cause.** The [suspended history](read-errors-at-start-erase-boot-history.md) returned once the file loaded. Zeros after the last valid entry look like unwritten space.

@@ -1,5 +1,7 @@
 # The zeroed end of a log file was not detected
 
+Reversed by [A log that proves its own end](../self-proving-log.md).
+
 Found by a model fixing [a related bug](zeroed-bad-sectors-restore-boot-history.md). Two holders of a log lost their disks. On the third, the end of the log file was overwritten with zeros, as by a disk rescue. The volume attached with 10 of 20 flushed writes, and the cluster was healthy.
 
 **Cause.** Only a later group proved that an earlier one had been synced. A file without its last groups has the same bytes as one that never received them.

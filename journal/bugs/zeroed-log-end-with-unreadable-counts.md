@@ -1,5 +1,7 @@
 # A zeroed log end was not detected without readable counts (open for earlier releases)
 
+Reversed by [A log that proves its own end](../self-proving-log.md).
+
 Found by a model testing the last fixes of logs and the pool. Two holders of a log lost their disks. On the third, `counts` was unreadable and the end of the log file was zeroed. The volume attached with 10 of 20 flushed writes.
 
 **Cause.** The [counts](zeroed-end-of-log-file-is-not-detected.md) were optional, so unreadable or missing ones counted as zero.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 const replacementTimeout = 10 * time.Second
@@ -47,10 +48,7 @@ func TestScrubFindsReplacedOrTruncatedFile(t *testing.T) {
 	for name, damageFile := range map[string]func(path string) error{
 		"truncated": func(path string) error { return os.Truncate(path, 0) },
 		"replaced": func(path string) error {
-			if err := os.Remove(path); err != nil {
-				return err
-			}
-			return os.WriteFile(path, nil, 0o600)
+			return fileio.ReplaceFile(vfs.Default, path, nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,48 @@
+# A log that proves its own end
+
+## Problem
+
+An unwritten sector was zeros, and damage produces zeros too. So each commit synced its records and then a count, which cost 331 of the 985 µs of a lone commit.
+A loss was recorded by deleting `boots`, so a passing I/O error needed an undo file, which needed its own. Eight kinds of side file had 20 bugs, 11 of them
+found in earlier fixes. The last three fixes were undone, because undetected losses rose from 3 to 11 in 568 random sequences.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Write the count in the background | One sync, but the last commits before a crash have no evidence. |
+| Overlap the count with the next group | No gain in three of four comparisons. |
+| Extend each write by filler, in a file of zeros | A torn write can keep the records and lose the filler, which equals damage. No layout helps: a torn group over zeros is a damaged group. |
+| **Every sector validates itself, over filler** | One sync. The trailers take 3.1% of the bytes; a lone 4 KiB commit still writes 4,608. |
+
+## Decisions
+
+**No group checksum.** A sector is written once per generation, and its checksum covers the generation, the file and its index. A second checksum would only add a pass over
+the bytes, and force a read of the whole batch for one record.
+
+**The superblock is a snapshot of memory.** Nothing edits it. It is safe to store at any time, and must be stored before a generation is used or a file is overwritten. So a
+corrupt entry needs no write: either its file still shows the damage, or the snapshot without that file has the flag. An unreadable file needs no state either: it stays in the table.
+
+**Two copies, both written before anything depends on them.** Then any valid copy suffices, and there is no vote. The damaged or older copy is written first.
+
+**Only files that may hold records are judged**, and only up to their end. Before, a bad sector anywhere in any spare file lost all boots. What remains is ambiguous
+in principle: after a crash, damage to the first sector after a file's end, or a deleted spare file (at most five), counts as a loss.
+
+**A boot is stored when it first becomes a member.** The list has a fixed size, so that a full disk can start. A crash loop would otherwise evict the boots that matter.
+
+**Unwritten files stay**, because filler once doubled the bytes on capped disks ([log files](log-files.md)). They take a second sync, to their own first page. Storing that end in the superblock would
+write up to 100 KiB per group, and a record in the commit lane would make bulk writes cause commit syncs.
+
+**Old files are renamed, not copied.** A copy needs space and delays the start by up to 24 GiB of I/O. `boots` is renamed first, so a rollback at any step reports a loss and never an absence.
+A header that makes old releases refuse the directory was rejected: a rollback is wanted exactly when the new release does not start.
+
+**No `stat` per commit.** A commit to a deleted file is now acknowledged until inotify, or the check every 2 s, has reported it. The open file is then copied. After a crash in between, the table shows the loss.
+
+**A start without any readable superblock fails.** Running without it is what needed the chain of suspensions.
+
+## Tests
+
+The verdict is a pure function, checked on 414,640 combinations of torn groups and damage. `TestRandomFaultyStarts` runs sequences of seven starts with torn sectors, failed writes,
+unreadable files, full disks and destroyed files; `-seeds` sets their number.
+
+A wrong guess: on a full disk, the bulk lane first gave up its file, which wasted most of it. Now the commit lane takes that file over.
