@@ -108,7 +108,8 @@ func scanFile(record fileRecord, content fileContent, visit func(e entry, bodyOf
 		offset := index * sectorSize
 		if sector.class == sectorNewer {
 			newest = max(newest, sector.generation)
-		} else if sector.class == sectorInvalid {
+		}
+		if sector.class == sectorInvalid {
 			result.validEnd = min(result.validEnd, alignDown(offset))
 		}
 		if sector.generation != fillerGeneration && !block.IsZeroContent(content.data[offset:][:sectorSize]) {
