@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/service/client"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 	"github.com/varve-storage/varve/test/paired"
@@ -24,7 +25,7 @@ import (
 func TestCatalogRestoresDuringMoves(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(*firstSeed, 0))
-	pair := paired.Clusters{Names: [2]string{"a", "b"}, RetryUntilSuccess: func(operation string, attempt func(context.Context) error) {
+	pair := paired.Clusters{Names: []string{"a", "b"}, Clients: make([]*client.Client, 2), RetryUntilSuccess: func(operation string, attempt func(context.Context) error) {
 		ctx := harness.NewContext(t)
 		require.NoError(t, retry.UntilSuccess(ctx, func() error { return attempt(ctx) }), operation)
 	}}

@@ -1,4 +1,4 @@
-// Package paired moves volumes between two clusters and checks the outcome, through the API alone.
+// Package paired moves volumes between paired clusters and checks the outcome, through the API alone.
 // It works on real processes and in virtual time.
 package paired
 
@@ -15,10 +15,10 @@ import (
 	"github.com/varve-storage/varve/internal/service/client"
 )
 
-// Clusters is an operator of two paired clusters.
+// Clusters is an operator of clusters that are all paired with each other.
 type Clusters struct {
-	Names   [2]string
-	Clients [2]*client.Client
+	Names   []string
+	Clients []*client.Client
 	// RetryUntilSuccess must fail the test after a timeout or a retry.Permanent error.
 	RetryUntilSuccess func(operation string, attempt func(context.Context) error)
 }
@@ -26,7 +26,7 @@ type Clusters struct {
 // Owners maps the name of each volume to the index of its cluster.
 type Owners map[string]int
 
-// FindOwners attaches each listed volume. It fails if both clusters attach one, or neither has one of expected.
+// FindOwners attaches each listed volume. It fails if two clusters attach one, or none has one of expected.
 func (c Clusters) FindOwners(expected Owners) (owners Owners) {
 	c.RetryUntilSuccess("attach all volumes", func(ctx context.Context) error {
 		owners = Owners{}
@@ -40,14 +40,14 @@ func (c Clusters) FindOwners(expected Owners) (owners Owners) {
 					return err
 				}
 				if _, hasOwner := owners[volume.Name]; hasOwner {
-					return retry.Permanent(fmt.Errorf("both clusters attach volume %s", volume.Name))
+					return retry.Permanent(fmt.Errorf("two clusters attach volume %s", volume.Name))
 				}
 				owners[volume.Name] = index
 			}
 		}
 		for name := range expected {
 			if _, hasOwner := owners[name]; !hasOwner {
-				return retry.Permanent(fmt.Errorf("volume %s is in neither cluster; they have %v", name, owners))
+				return retry.Permanent(fmt.Errorf("volume %s is in no cluster; they have %v", name, owners))
 			}
 		}
 		return nil
@@ -63,21 +63,27 @@ func attachAndDetach(ctx context.Context, cluster *client.Client, name string) e
 	return err
 }
 
-// MoveUntilCanceled does not know where the volume is, and interrupts some of its commands.
+// MoveUntilCanceled does not know where the volume is, and interrupts or aborts some of its moves.
 func (c Clusters) MoveUntilCanceled(ctx context.Context, name string, seed uint64, onMove func(source string)) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for retry.Sleep(ctx, time.Duration(random.Int64N(int64(time.Second)))) == nil {
 		source := random.IntN(len(c.Clients))
+		destination := (source + 1 + random.IntN(len(c.Clients)-1)) % len(c.Clients)
 		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(random.Int64N(int64(2*time.Second))))
-		if c.moveVolume(attemptContext, name, source) == nil {
+		if random.IntN(4) == 0 {
+			time.AfterFunc(time.Duration(random.Int64N(int64(time.Millisecond)<<random.IntN(10))), func() {
+				_, _ = c.Clients[source].AbortMove(attemptContext, &varvev1.AbortMoveRequest{Name: name}) // It may be too early or too late.
+			})
+		}
+		if c.moveVolume(attemptContext, name, source, destination) == nil {
 			onMove(c.Names[source])
 		}
 		cancel()
 	}
 }
 
-func (c Clusters) moveVolume(ctx context.Context, name string, source int) error {
-	request := &varvev1.PrepareMoveRequest{Names: []string{name}, Peer: c.Names[1-source], WarmTime: durationpb.New(0)}
+func (c Clusters) moveVolume(ctx context.Context, name string, source, destination int) error {
+	request := &varvev1.PrepareMoveRequest{Names: []string{name}, Peer: c.Names[destination], WarmTime: durationpb.New(0)}
 	_, err := c.Clients[source].MoveVolumes(ctx, request, nil)
 	return err
 }
@@ -88,7 +94,7 @@ func (c Clusters) ReturnVolumes(initial Owners) {
 	owners := c.FindOwners(initial)
 	for name, index := range initial {
 		if owners[name] != index {
-			c.RetryUntilSuccess("return volume "+name, func(ctx context.Context) error { return c.moveVolume(ctx, name, owners[name]) })
+			c.RetryUntilSuccess("return volume "+name, func(ctx context.Context) error { return c.moveVolume(ctx, name, owners[name], index) })
 		}
 	}
 }

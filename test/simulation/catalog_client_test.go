@@ -73,10 +73,10 @@ func (c *catalogClient) List(ctx context.Context, request catalog.ListRequest) (
 func (c *catalogClient) Commit(ctx context.Context, conditions []catalog.Condition, writes []catalog.Write) (catalog.Outcome, error) {
 	return callCatalog(ctx, c, func() (catalog.Outcome, error) {
 		if c.drawDisturbance() {
-			time.AfterFunc(c.drawLatency(), func() { _, _ = c.group.store.Commit(context.Background(), conditions, writes) })
+			time.AfterFunc(c.drawLatency(), func() { _, _ = c.group.commitWrites(context.Background(), conditions, writes) })
 			return catalog.Outcome{}, catalog.ErrUnavailable
 		}
-		return c.group.store.Commit(ctx, conditions, writes)
+		return c.group.commitWrites(ctx, conditions, writes)
 	})
 }
 

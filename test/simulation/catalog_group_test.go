@@ -26,6 +26,8 @@ type catalogGroup struct {
 	voterNames []string
 	// slowdownCount is positive while calls are slow, and may time out before they take effect.
 	slowdownCount atomic.Int64
+	// afterCommit, if set, receives the writes of each attempted commit.
+	afterCommit atomic.Pointer[func([]catalog.Write)]
 
 	mutex   sync.Mutex
 	running []*voterService
@@ -34,6 +36,14 @@ type catalogGroup struct {
 
 func newCatalogGroup(voterNames []string) *catalogGroup {
 	return &catalogGroup{store: catalogtest.NewStore(), voterNames: voterNames}
+}
+
+func (g *catalogGroup) commitWrites(ctx context.Context, conditions []catalog.Condition, writes []catalog.Write) (catalog.Outcome, error) {
+	outcome, err := g.store.Commit(ctx, conditions, writes)
+	if afterCommit := g.afterCommit.Load(); afterCommit != nil {
+		(*afterCommit)(writes)
+	}
+	return outcome, err
 }
 
 // hasQuorum requires g.mutex. candidate may be nil.

@@ -14,18 +14,20 @@ import (
 	"github.com/varve-storage/varve/test/paired"
 )
 
-// runCatalogRestores moves volumes back and forth while both clusters are restored from their newest
-// backups. Nothing is written meanwhile, so each volume must end with one owner and all its content.
+// runCatalogRestores moves volumes among three clusters while each is restored from its newest backup. No commit may
+// give a volume two owners. The volumes that are not written meanwhile must end with all their content and history.
 func (s *simulation) runCatalogRestores() {
 	kept := s.newWorkload("kept")
-	kept.config.Actions, kept.config.VolumeCount, kept.config.KeepVolumes = []string{"failover", "restore"}, 4, true
+	kept.config.Actions, kept.config.VolumeCount, kept.config.KeepVolumes = []string{"failover", "restore"}, 3, true
 	finish := kept.startRun()
 	time.Sleep(5 * time.Second)
 	finish()
 	pair := paired.Clusters{RetryUntilSuccess: s.retryUntilSuccess}
-	for index, c := range s.clusters {
-		pair.Names[index], pair.Clients[index] = c.name, c.client
+	for _, c := range s.clusters {
+		pair.Names, pair.Clients = append(pair.Names, c.name), append(pair.Clients, c.client)
+		c.catalog.afterCommit.Store(new(s.checkOwners))
 	}
+	written := []*trackedVolume{s.createTrackedVolume("written-0"), s.createTrackedVolume("written-1"), s.createTrackedVolume("written-2")}
 	initialOwners := pair.FindOwners(nil)
 
 	var background sync.WaitGroup
@@ -46,6 +48,9 @@ func (s *simulation) runCatalogRestores() {
 			})
 		})
 	}
+	for _, volume := range written {
+		background.Go(func() { volume.writeUntilCanceled(ctx) })
+	}
 	s.runOnClusters(func(c *cluster) {
 		restore := fault{name: "catalog-restore", affectsAll: true, inject: schedules[c].restoreCatalog}
 		c.newInjector(restore).runRounds()
@@ -54,6 +59,9 @@ func (s *simulation) runCatalogRestores() {
 	background.Wait()
 
 	pair.ReturnVolumes(initialOwners)
+	for _, volume := range written {
+		volume.checkFinalState()
+	}
 	kept.config.KeepVolumes = false
 	s.countChecks(kept.startRun()())
 }
@@ -92,6 +100,7 @@ func (b *backupSchedule) restoreCatalog(i *injector, targets []*machine) (heal f
 	backup := b.newest.Load()
 	b.logEvent("  restoring the backup of %s", backup.CreatedAt)
 	b.requireNoError(b.catalog.store.RestoreBackup(*backup, clock.FromTime(time.Now())), "restore the backup")
+	b.restores.addRestore(backup.CreatedAt.Time())
 	b.hasRestoredCatalog = true
 	return heal
 }

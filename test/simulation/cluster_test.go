@@ -48,11 +48,14 @@ type cluster struct {
 	// addressCount counts the addresses that were ever used. freeAddresses are those without a machine.
 	addressCount  int
 	freeAddresses []string
+	// hasMaxVersion is set once a status has reported version.MaxCluster.
+	hasMaxVersion bool
 	// hasRestoredCatalog means that a backup may have returned a node to the state of draining in this round.
 	hasRestoredCatalog bool
+	restores           restoreLog
 }
 
-func (s *simulation) newCluster(name string) *cluster {
+func (s *simulation) newCluster(name string, mayUpgrade bool) *cluster {
 	random := newRandom(s.random.Uint64())
 	c := &cluster{simulation: s, name: name, random: random, settings: settings{
 		nodeCount:        selectElement(random, 5, 5, 5, 6, 6, 7, 8),
@@ -62,6 +65,9 @@ func (s *simulation) newCluster(name string) *cluster {
 		usesTLSForData:   random.IntN(16) == 0,
 		tailSettings:     drawTailSettings(random),
 	}}
+	if !mayUpgrade {
+		c.initialVersion = version.MaxCluster
+	}
 	if random.IntN(40) == 0 {
 		c.nodeCount = pacedNodeCount
 	}
@@ -101,7 +107,9 @@ func (c *cluster) allocateAddress() (address string) {
 	return fmt.Sprintf("%s%d.invalid:7400", c.name, c.addressCount-1)
 }
 
-func (c *cluster) getPeer() *cluster { return c.clusters[1-slices.Index(c.clusters[:], c)] }
+func (c *cluster) selectPeer() *cluster {
+	return selectElement(c.random, slices.DeleteFunc(slices.Clone(c.clusters), func(other *cluster) bool { return other == c })...)
+}
 
 func (c *cluster) startCluster() {
 	applySteps(c.machines, (*machine).startNode)
@@ -135,6 +143,7 @@ func (c *cluster) waitUntilHealthy() (status *varvev1.ClusterStatus) {
 	}
 	c.requireNoError(err, "wait until cluster "+c.name+" is healthy")
 	c.logEvent("cluster %s: healthy", c.name)
+	c.hasMaxVersion = status.ClusterVersion == uint64(version.MaxCluster)
 	return status
 }
 

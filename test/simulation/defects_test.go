@@ -38,6 +38,8 @@ var quickDefectCases = []defectCase{
 	{defect.IgnorePins, "collection", "slow-log"},
 	{defect.SkipStampRaise, "collection", "slow-catalog,slow-network"},
 	{defect.SweepCurrentGeneration, "collection", "slow-network"},
+	{defect.SkipPutHedge, "history", "hung-disk"},
+	{defect.AbortWithoutRefusal, "catalog-restore", "peer-partition"},
 	{defect.ReleaseWithoutHistory, "history", "slow-log"},
 }
 
@@ -45,6 +47,8 @@ var slowDefectCases = []defectCase{
 	{defect.SkipIdentityCheck, "history", "wrong-resolution"},
 	{defect.SkipSeal, "failover", "partition,slow-catalog"},
 	{defect.SkipConfirmation, "failover", "partition"},
+	{defect.SkipReadConfirmation, "failover", "machine-pause"},
+	{defect.SkipStampCheck, "history", "crash-after-machine-pause"},
 	{defect.SkipFloorCheck, "collection", "slow-catalog,slow-network"},
 	{defect.SkipFloorRaise, "collection", "slow-catalog,slow-network"},
 	{defect.ReadRootsBeforeFloor, "collection", "slow-catalog"},

@@ -7,15 +7,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/clock"
-	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
@@ -32,15 +27,14 @@ import (
 
 const (
 	// packBytes is small, so that packs are sealed and compacted within a run.
-	packBytes       = 1 << 20
-	maxLogSyncDelay = time.Millisecond
-	connectTimeout  = 2500 * time.Millisecond
+	packBytes      = 1 << 20
+	connectTimeout = 2500 * time.Millisecond
 )
 
 // newEnvironment returns the environment of m.process.
 func (m *machine) newEnvironment() *node.Environment {
 	disk, stack, locks := m.disk, m.process.stack, []membership.LockID{m.kernelBoot}
-	disk.SetSyncDelay(m.drawSyncDelay)
+	disk.SetInterceptor(m.process.newInterceptor(m))
 	catalogClient := m.cluster.catalog.newClient(stack)
 	environment := &node.Environment{
 		FS: disk, Clock: &m.clock, Listen: stack.Listen, Dial: stack.Dial,
@@ -75,24 +69,6 @@ func (m *machine) omitDataTLS(environment *node.Environment) {
 		defer cancel()
 		return stack.Dial(ctx, address+suffix)
 	}
-}
-
-// drawSyncDelay delays only the log files. Other files are synced under mutexes, and a wait for a mutex stops virtual time.
-func (m *machine) drawSyncDelay(path string) time.Duration {
-	if !strings.HasPrefix(path, dataDirectory+"/log/") || !strings.HasSuffix(path, ".log") {
-		return 0
-	}
-	return rand.N(maxLogSyncDelay + time.Duration(m.maxSyncDelay.Load()))
-}
-
-// machineClock has a wall clock that can be wrong.
-type machineClock struct {
-	clocktest.Virtual
-	wallOffset atomic.Int64
-}
-
-func (c *machineClock) ReadWall() clock.Timestamp {
-	return c.Virtual.ReadWall().Add(time.Duration(c.wallOffset.Load()))
 }
 
 type socketDirectory struct {

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 )
 
@@ -20,7 +19,6 @@ var failures = []fault{
 	}},
 	{name: "empty-disk", damagesData: true, inject: restartAfter((*machine).killNode, (*machine).eraseDisk)},
 	{name: "older-disk", damagesData: true, inject: restartAfter((*machine).killNode, (*machine).rollBackDisk)},
-	{name: "flip-bits", damagesData: true, inject: (*injector).flipBits},
 	{name: "isolation-then-loss", damagesData: true, inject: (*injector).isolateAndErase},
 	{name: "pause", inject: func(_ *injector, targets []*machine) func() {
 		return injectIntoEach(targets, func(m *machine) func() { return m.process.stack.Pause() })
@@ -33,7 +31,7 @@ var failures = []fault{
 		return i.cutLinks(sides[0], sides[1])
 	}},
 	{name: "peer-partition", inject: func(i *injector, targets []*machine) func() {
-		return i.partitionMachines(selectElement(i.random, targets, i.machines), i.getPeer().machines)
+		return i.partitionMachines(selectElement(i.random, targets, i.machines), i.selectPeer().machines)
 	}},
 	{name: "slow-network", inject: func(i *injector, targets []*machine) func() {
 		return injectIntoEach(targets, func(m *machine) func() { return i.network.DelayPackets(m.host, i.selectDelay()) })
@@ -54,6 +52,15 @@ var failures = []fault{
 		return func() { i.catalog.slowdownCount.Add(-1) }
 	}},
 	{name: "clock-step", inject: (*injector).stepOneClock},
+	{name: "crash-after-machine-pause", inject: func(i *injector, targets []*machine) func() {
+		resume := i.pauseMachines(targets)
+		return func() { // The writers take stamps, and end before they can publish what they know about their clocks.
+			resume()
+			i.sleepUpTo(10 * time.Millisecond)
+			applySteps(targets, (*machine).killNode, (*machine).startNode)
+		}
+	}},
+	{name: "machine-pause", inject: (*injector).pauseMachines},
 }
 
 // majorityClockStep can change cluster time, so it excludes the actions that select an instant.
@@ -79,19 +86,6 @@ func (m *machine) crashAtDiskOperation() {
 	case <-crashed:
 	case <-time.After(time.Second):
 	}
-}
-
-// flipBits damages files under running nodes or, so that recovery reads them, before a start.
-func (i *injector) flipBits(targets []*machine) (heal func()) {
-	i.hasLatentDamage = true
-	heal = restartAfter((*machine).killNode)(i, selectElement(i.random, targets, nil))
-	for _, pattern := range selectElements(i.random, []string{"/pool/*.pack", "/pool/index/*", "/log/*.log"}, 1+i.random.IntN(3)) {
-		i.logEvent("  damaging %s", pattern)
-		for _, m := range targets {
-			m.disk.FlipBits(dataDirectory+pattern, 1+i.random.IntN(32), i.random.Uint64())
-		}
-	}
-	return heal
 }
 
 // isolateAndErase loses whatever the targets have stored only among themselves.
@@ -144,20 +138,4 @@ func (i *injector) repeatUntilHealed(maxInterval time.Duration, disturb func()) 
 		}
 	}()
 	return func() { stop <- struct{}{} }
-}
-
-// stepOneClock leaves cluster time correct: each majority of the voters still has two correct clocks. Nodes
-// combine measurements of different ages, so it is the same voter's clock throughout a round.
-func (i *injector) stepOneClock(targets []*machine) (heal func()) {
-	nonVoters := slices.DeleteFunc(slices.Clone(targets), (*machine).isVoter)
-	return i.stepClocks(append(nonVoters, i.damageable[0]))
-}
-
-func (i *injector) stepClocks(targets []*machine) (heal func()) {
-	step := time.Duration(selectElement(i.random, -1, 1)) * selectElement(i.random, 50*time.Millisecond, time.Second, time.Minute, 9*time.Hour)
-	i.logEvent("  stepping the clocks of %v by %s", targets, step)
-	return injectIntoEach(targets, func(m *machine) func() {
-		m.clock.wallOffset.Add(int64(step))
-		return func() { m.clock.wallOffset.Add(-int64(step)) }
-	})
 }

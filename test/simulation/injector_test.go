@@ -45,7 +45,7 @@ type injector struct {
 // newInjector enables the kinds of the -kinds flag. Without it, extraKinds get a quarter of the draws. Half of the
 // injectors enable only a few other kinds, because some states need one kind to repeat without another that resets them.
 func (c *cluster) newInjector(extraKinds ...fault) *injector {
-	kinds := slices.Concat(failures, mistakes, extraKinds)
+	kinds := slices.Concat(failures, diskFaults, mistakes, extraKinds)
 	drawn := selectElements(c.random, kinds, selectElement(c.random, 6, len(kinds)))
 	i := &injector{cluster: c, enabledKinds: append(drawn, slices.Repeat(extraKinds, len(drawn)/3)...)}
 	if c.kinds != "" {
@@ -90,6 +90,10 @@ func (i *injector) runRound() {
 	finishReplacement()
 	i.finishRestoredDrains()
 	i.waitUntilHealthy()
+	if !i.hasLatentDamage && i.isEnabled("hung-disk") {
+		i.serveWithHungDisks()
+		i.waitUntilHealthy()
+	}
 	if !i.hasLatentDamage {
 		targets := selectElements(i.random, i.machines, maxDamagedCount)
 		i.recordFault("loss-when-healthy", targets)
@@ -123,6 +127,10 @@ func (i *injector) runFault(busy []*machine, overlapCount int) {
 	}
 	heal()
 	i.logEvent("cluster %s: healed %s %v", i.name, kind.name, targets)
+}
+
+func (i *injector) isEnabled(kindName string) bool {
+	return slices.ContainsFunc(i.enabledKinds, func(kind fault) bool { return kind.name == kindName })
 }
 
 func (i *injector) recordFault(kindName string, targets []*machine) {

@@ -45,6 +45,8 @@ type machine struct {
 	clock      machineClock
 	// maxSyncDelay is a time.Duration that a fault adds to the syncs of the log.
 	maxSyncDelay atomic.Int64
+	// diskFault, unless nil, intercepts the disk operations of each process.
+	diskFault atomic.Pointer[simdisk.Interceptor]
 	// mayExit is set while a mistake entitles the node to refuse to run.
 	mayExit atomic.Bool
 	// process is nil while the machine is down.

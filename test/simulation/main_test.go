@@ -34,6 +34,7 @@ var (
 	scenarioName    = flag.String("scenario", "", "scenario of all seeds; by default the seed selects it")
 	kindNames       = flag.String("kinds", "", "comma-separated kinds of fault; by default all that the scenario allows")
 	recoveryTimeout = flag.Duration("recovery-timeout", 5*time.Minute, "virtual time within which every wait must end")
+	livelockTimeout = flag.Duration("livelock-timeout", time.Minute, "real time for which virtual time may stand still")
 	seedOutput      = flag.String("seed-output", "", "run the first seed in this process, and write its logs and records to this directory")
 )
 
@@ -41,8 +42,6 @@ const (
 	eventsFileName = "events.log"
 	logFileName    = "nodes.log"
 	countsFileName = "counts.json"
-	// livelockTimeout is the real time for which virtual time may stand still.
-	livelockTimeout = time.Minute
 )
 
 // runtimeSettings make a seed faster. Few goroutines are runnable at one virtual instant, so a
@@ -80,7 +79,7 @@ func simulateSeed(t *testing.T) {
 	require.NoError(t, os.MkdirAll(*seedOutput, 0o700))
 	var virtualTime atomic.Int64
 	go func() {
-		for previous := int64(-1); previous != virtualTime.Load(); time.Sleep(livelockTimeout) {
+		for previous := int64(-1); previous != virtualTime.Load(); time.Sleep(*livelockTimeout) {
 			previous = virtualTime.Load()
 		}
 		debug.SetTraceback("all")
@@ -112,7 +111,7 @@ func runSubprocess(t *testing.T, selected options, environment ...string) subpro
 			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
-	command := exec.CommandContext(t.Context(), os.Args[0], append(selected.formatFlags(), "-test.run=^TestSimulation$", "-seed-output="+directory)...)
+	command := exec.CommandContext(t.Context(), os.Args[0], append(selected.formatFlags(), "-test.run=^TestSimulation$", "-livelock-timeout="+livelockTimeout.String(), "-seed-output="+directory)...)
 	command.Env = slices.Concat(os.Environ(), runtimeSettings, environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := command.CombinedOutput()

@@ -22,7 +22,10 @@ var mistakes = []fault{
 	{name: "full-disk", damagesData: true, inject: func(i *injector, targets []*machine) func() { return injectIntoEach(targets, i.fillDisk) }},
 	{name: "other-release", inject: (*injector).changeReleases},
 	{name: "interrupted-commands", inject: func(i *injector, _ []*machine) func() {
-		return i.repeatUntilHealed(i.selectDelay()*5, i.operator.ResetConnections)
+		return i.repeatUntilHealed(i.selectDelay()*5, func() {
+			i.operatorResetCount.Add(1)
+			i.operator.ResetConnections()
+		})
 	}},
 	{name: "delayed-commands", inject: func(i *injector, targets []*machine) func() {
 		return injectIntoEach(targets, func(m *machine) func() {
@@ -71,7 +74,7 @@ func (i *injector) redirectAddresses(targets []*machine) (heal func()) {
 	return injectIntoEach(targets, func(m *machine) func() {
 		other := selectElement(i.random, excludeMachines(i.machines, []*machine{m})...).address
 		defer m.process.stack.ResetConnections()
-		return i.network.RedirectAddress(m.address, selectElement(i.random, other, other, other, i.getPeer().config.Endpoints[0]))
+		return i.network.RedirectAddress(m.address, selectElement(i.random, other, other, other, i.selectPeer().config.Endpoints[0]))
 	})
 }
 
@@ -121,14 +124,19 @@ func (*injector) fillDisk(m *machine) (heal func()) {
 	m.disk.SetFull(true)
 	return func() {
 		m.disk.SetFull(false)
-		time.Sleep(time.Second)
-		if m.process.isDetached.Load() {
-			m.killNode()
-			m.disk.SetFull(false)
-			m.startNode()
-		}
-		m.forbidExit()
+		m.restartIfExited()
 	}
+}
+
+// restartIfExited acts as a service manager after a fault that has entitled the node to exit.
+func (m *machine) restartIfExited() {
+	time.Sleep(time.Second)
+	if m.process.isDetached.Load() {
+		m.killNode()
+		m.disk.SetFull(false)
+		m.startNode()
+	}
+	m.forbidExit()
 }
 
 // changeReleases upgrades or rolls back the targets while the cluster is at version.MinCluster, and otherwise only restarts them.

@@ -9,37 +9,41 @@ import (
 
 // scenario is a workload with the faults that it can judge.
 type scenario struct {
-	name string
-	run  func(*simulation)
+	name         string
+	clusterCount int
+	// mayUpgrade lets clusters start at version.MinCluster, at which they move no volume.
+	mayUpgrade bool
+	run        func(*simulation)
 }
 
 var scenarios = []scenario{
-	{"history", func(s *simulation) {
+	{"history", 2, true, func(s *simulation) {
 		s.runUnderFaults(func(config *verify.Config) { config.GCInterval = 10 * time.Second })
 	}},
-	{"collection", func(s *simulation) {
+	{"collection", 2, true, func(s *simulation) {
 		s.runUnderFaults(func(config *verify.Config) {
 			// Many of these contents are garbage at any time, so writes keep reviving blocks that a collection is about to delete.
 			config.Retention, config.SharedContentCount, config.GCInterval = 5*time.Second, 200, 500*time.Millisecond
 		})
 	}},
-	{"failover", func(s *simulation) {
+	{"failover", 2, true, func(s *simulation) {
 		s.runUnderFaults(func(config *verify.Config) {
 			config.Actions, config.GCInterval = []string{"failover", "reattach", "resize"}, 10*time.Second
 		}, majorityClockStep)
 	}},
-	{"many-volumes", func(s *simulation) {
+	{"many-volumes", 2, true, func(s *simulation) {
 		s.runUnderFaults(func(config *verify.Config) {
 			config.VolumeCount, config.RequestRate, config.ActionInterval = 40, 2, 15*time.Second
 			config.Retention, config.GCInterval = 30*time.Second, 5*time.Second
 		})
 	}},
-	{"catalog-restore", (*simulation).runCatalogRestores},
+	{"catalog-restore", 3, false, (*simulation).runCatalogRestores},
+	{"log-damage", 1, false, (*simulation).runLogDamage},
 }
 
 func (s *simulation) selectScenario() scenario {
 	if s.scenario == "" {
-		return scenarios[s.seed%uint64(len(scenarios))]
+		return scenarios[s.seed%uint64(len(scenarios)-1)]
 	}
 	index := slices.IndexFunc(scenarios, func(candidate scenario) bool { return candidate.name == s.scenario })
 	if index < 0 {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/retry"
@@ -56,7 +57,10 @@ type simulation struct {
 	network *simnet.Network
 	// operator holds the sockets of all API and NBD clients.
 	operator *simnet.Stack
-	clusters [2]*cluster
+	// operatorResetCount counts the resets of those sockets, which delay the commands to every cluster.
+	operatorResetCount atomic.Int64
+	clusters           []*cluster
+	clockStops         clockStops
 }
 
 func newSimulation(ctx context.Context, selected options, directory string) *simulation {
@@ -83,7 +87,9 @@ func (s *simulation) runToEnd(reportProgress func()) {
 	}()
 	startTime, selected := time.Now(), s.selectScenario()
 	s.logEvent("seed %d, scenario %s", s.seed, selected.name)
-	s.clusters = [2]*cluster{s.newCluster("a"), s.newCluster("b")}
+	for _, name := range []string{"a", "b", "c"}[:selected.clusterCount] {
+		s.clusters = append(s.clusters, s.newCluster(name, selected.mayUpgrade))
+	}
 	s.runOnClusters((*cluster).startCluster)
 	s.pairClusters()
 	selected.run(s)
@@ -95,15 +101,15 @@ func (s *simulation) runToEnd(reportProgress func()) {
 }
 
 func (s *simulation) pairClusters() {
-	var sides [2]client.PairSide
-	for index, c := range s.clusters {
-		sides[index] = client.PairSide{Cluster: c.config, Dial: s.operator.Dial}
+	for index, first := range s.clusters {
+		for _, second := range s.clusters[index+1:] {
+			_, err := client.PairClusters(s.ctx, client.PairSide{Cluster: first.config, Dial: s.operator.Dial}, client.PairSide{Cluster: second.config, Dial: s.operator.Dial}, 0)
+			s.requireNoError(err, "pair the clusters")
+		}
 	}
-	_, err := client.PairClusters(s.ctx, sides[0], sides[1], 0)
-	s.requireNoError(err, "pair the clusters")
 }
 
-// runOnClusters calls run for both clusters concurrently.
+// runOnClusters calls run for all clusters concurrently.
 func (s *simulation) runOnClusters(run func(*cluster)) {
 	var group sync.WaitGroup
 	for _, c := range s.clusters {

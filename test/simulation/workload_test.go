@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/varve-storage/varve/internal/export/nbd"
 	"github.com/varve-storage/varve/internal/tools/verify"
 )
@@ -75,6 +77,13 @@ func (w *workload) loadRecords() []verify.Record {
 
 func (w *workload) checkRecords() *verify.Report {
 	records := w.loadRecords()
+	for _, record := range records {
+		for _, operation := range record.Operations {
+			if operation.Code == codes.OutOfRange.String() && w.clockStops.explainsRefusal(operation.Message) {
+				operation.Code = codes.Unavailable.String()
+			}
+		}
+	}
 	report, err := verify.CheckRecords(records, 0)
 	w.requireNoError(err, "merge the records")
 	w.requireNoError(report.Err(), "check the records")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/rpc/peerlatency"
@@ -82,6 +83,9 @@ func (q *putQueue) removeBatch(batch *putBatch) (isRemoved bool) {
 
 // tryHedge reports whether other targets may receive the copies of batch. It may draw on the hedge budget.
 func (q *putQueue) tryHedge(batch *putBatch, now time.Time) (isHedged bool) {
+	if defect.IsEnabled(defect.SkipPutHedge) {
+		return false
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if batch.request != nil {

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/blockstore"
@@ -47,7 +47,7 @@ type Server struct {
 
 	// tableMutex is held for reading during RunUnderTable. All calls under
 	// versions below installedVersion have ended.
-	tableMutex       sync.RWMutex
+	tableMutex       notify.RWMutex
 	installedVersion atomic.Uint64
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
@@ -28,7 +29,7 @@ const (
 
 // ChecksStamps reports whether members check the clock that has stamped the requests appended from now on.
 func (c *Client) ChecksStamps() bool {
-	return c.members.GetSnapshot().GetClusterVersion() >= version.Cluster3
+	return c.members.GetSnapshot().GetClusterVersion() >= version.Cluster3 && !defect.IsEnabled(defect.SkipStampCheck)
 }
 
 // appendRequest is the encoding of a batch at one time.

@@ -55,7 +55,7 @@ type engine struct {
 	compactionLock *semaphore.Weighted
 	hashLocks      hashLocks
 	// checkpointBarrier is held shared from the append of records until the index has them.
-	checkpointBarrier sync.RWMutex
+	checkpointBarrier notify.RWMutex
 	appenders         *appenderSet
 
 	// stateMutex makes an index update atomic with the pack states and summaries derived from it.

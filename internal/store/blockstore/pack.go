@@ -3,11 +3,11 @@ package blockstore
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
@@ -42,7 +42,7 @@ type pack struct {
 	// state is guarded by engine.stateMutex.
 	state packState
 
-	fileMutex sync.RWMutex
+	fileMutex notify.RWMutex
 	file      vfs.File
 	// reader is constant once the pack is in the engine, and nil without a disk.
 	reader *fileio.AsyncReader

@@ -1,4 +1,4 @@
-// Package simdisk is an in-memory vfs.FS that can fill up, lose power and be copied. Unlike with
+// Package simdisk is an in-memory vfs.FS that can fill up, fail, hang, lose power and be copied. Unlike with
 // vfs.MemFS, neither a sync nor a copy costs time in proportion to the stored bytes.
 //
 // Invariants:
@@ -8,15 +8,14 @@ package simdisk
 
 import (
 	"math/rand/v2"
-	"path"
-	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 )
 
 // Disk is safe for concurrent use.
 type Disk struct {
 	capacityBytes int64
+	interceptor   atomic.Pointer[Interceptor]
 
 	mutex  sync.Mutex
 	root   *inode
@@ -24,8 +23,6 @@ type Disk struct {
 	// onCountdown is called before the write or sync at which countdown reaches zero.
 	countdown   int
 	onCountdown func()
-	// getSyncDelay may be nil.
-	getSyncDelay func(path string) time.Duration
 }
 
 // New returns an empty disk. It reports capacityBytes, but refuses writes only after SetFull.
@@ -52,13 +49,6 @@ func (d *Disk) SetFull(isFull bool) {
 	d.isFull = isFull
 }
 
-// SetSyncDelay sets the function that returns the duration of each sync of a file.
-func (d *Disk) SetSyncDelay(getSyncDelay func(path string) time.Duration) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.getSyncDelay = getSyncDelay
-}
-
 // CallBeforeOperation makes the count-th next write or sync call callback before it takes effect.
 func (d *Disk) CallBeforeOperation(count int, callback func()) {
 	d.mutex.Lock()
@@ -73,26 +63,5 @@ func (d *Disk) countOperation() {
 	d.mutex.Unlock()
 	if isDue {
 		callback()
-	}
-}
-
-// FlipBits inverts up to bitCount bits in the pages with data of each file that matches pattern.
-// Only the last element of pattern may have wildcards.
-func (d *Disk) FlipBits(pattern string, bitCount int, seed uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	directory, err := d.findInode(path.Dir(pattern))
-	if err != nil {
-		return
-	}
-	random := rand.New(rand.NewPCG(seed, 0))
-	for name, file := range directory.getEntries() {
-		isMatch, _ := path.Match(path.Base(pattern), name)
-		written := slices.DeleteFunc(slices.Clone(file.pages), func(content *page) bool { return content == nil || !isMatch })
-		for _, index := range random.Perm(len(written))[:min(bitCount, len(written))] {
-			damaged := *written[index]
-			damaged[random.IntN(pageSize)] ^= 1 << random.IntN(8)
-			file.pages[slices.Index(file.pages, written[index])] = &damaged
-		}
 	}
 }

@@ -68,3 +68,25 @@ func TestFullDiskWritesOnlyAllocatedSpace(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.Equal(t, pageSize, length)
 }
+
+func TestBadSectorFailsReadsUntilItIsWrittenAndSparesAnEarlierClone(t *testing.T) {
+	disk, content := New(1<<20), bytes.Repeat([]byte{1}, pageSize)
+	file, err := disk.Create("/file", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt(content, 0)
+	require.NoError(t, err)
+	cloned, err := disk.Clone().Open("/file")
+	require.NoError(t, err)
+	disk.DamageFile("/file", BadSectors, 1, rand.New(rand.NewPCG(1, 0)))
+
+	_, err = cloned.ReadAt(content, 0)
+	require.NoError(t, err)
+	for _, writtenBytes := range []int{sectorSize, pageSize} {
+		_, err = file.ReadAt(content[:1], pageSize-1)
+		require.Error(t, err)
+		_, err = file.WriteAt(content[:writtenBytes], 0)
+		require.NoError(t, err)
+	}
+	_, err = file.ReadAt(content, 0)
+	require.NoError(t, err)
+}

@@ -46,7 +46,13 @@ func (f *file) Read(buffer []byte) (int, error) {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (length int, err error) {
+	if err := f.disk.interceptOperation(OperationRead, f.path); err != nil {
+		return 0, err
+	}
 	err = f.runLocked(func() error {
+		if errno := f.inode.findReadError(offset, len(buffer)); errno != 0 {
+			return &fs.PathError{Op: "read", Path: f.path, Err: errno}
+		}
 		length = f.inode.readAt(buffer, offset)
 		if length < len(buffer) {
 			return io.EOF
@@ -64,6 +70,9 @@ func (f *file) Write(data []byte) (int, error) {
 
 // WriteAt writes, on a full disk, the prefix of data that needs no new space.
 func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
+	if err := f.disk.interceptOperation(OperationWrite, f.path); err != nil {
+		return 0, err
+	}
 	f.disk.countOperation()
 	err = f.runLocked(func() error {
 		err := f.allocateSpace(offset + int64(len(data)))
@@ -89,11 +98,8 @@ func (f *file) allocateSpace(size int64) error {
 }
 
 func (f *file) Sync() error {
-	f.disk.mutex.Lock()
-	getSyncDelay := f.disk.getSyncDelay
-	f.disk.mutex.Unlock()
-	if getSyncDelay != nil {
-		time.Sleep(getSyncDelay(f.path))
+	if err := f.disk.interceptOperation(OperationSync, f.path); err != nil {
+		return err
 	}
 	f.disk.countOperation()
 	return f.runLocked(func() error {

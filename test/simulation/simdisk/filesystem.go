@@ -51,6 +51,13 @@ func (d *Disk) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 
 // Open implements vfs.FS.
 func (d *Disk) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	if err := d.interceptOperation(OperationOpen, name); err != nil {
+		return nil, err
+	}
+	return d.openFile(name)
+}
+
+func (d *Disk) openFile(name string) (vfs.File, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	found, err := d.findInode(name)
@@ -62,8 +69,8 @@ func (d *Disk) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 
 // OpenReadWrite implements vfs.FS.
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	if opened, err := d.Open(name); err == nil {
-		return opened, nil
+	if opened, err := d.Open(name); !errors.Is(err, fs.ErrNotExist) {
+		return opened, err
 	}
 	return d.Create(name, category)
 }
@@ -134,7 +141,7 @@ func (d *Disk) List(name string) ([]string, error) {
 
 // Stat implements vfs.FS.
 func (d *Disk) Stat(name string) (vfs.FileInfo, error) {
-	opened, err := d.Open(name)
+	opened, err := d.openFile(name)
 	if err != nil {
 		return nil, err
 	}

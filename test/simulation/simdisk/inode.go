@@ -4,9 +4,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 )
 
-const pageSize = 4096
+const pageSize, sectorSize = 4096, 512
 
 // page is immutable, so copies of a disk share it. A nil page reads as zeros.
 type page [pageSize]byte
@@ -20,6 +21,8 @@ type inode struct {
 	size, durableSize int64
 	// durablePages holds, by index, the durable content of each page that was written since the last sync.
 	durablePages map[int]*page
+	// readErrors holds, by index, the pages with a bad sector. It is immutable.
+	readErrors map[int]syscall.Errno
 	// allocatedBytes is the space that the file occupies.
 	allocatedBytes int64
 }
@@ -61,6 +64,7 @@ func (n *inode) readAt(buffer []byte, offset int64) (length int) {
 
 func (n *inode) writeAt(data []byte, offset int64) {
 	n.size = max(n.size, offset+int64(len(data)))
+	n.remapSectors(offset, len(data))
 	n.pages = append(n.pages, make([]*page, countPages(n.size)-len(n.pages))...)
 	for position := int(offset); len(data) > 0; {
 		index := position / pageSize

@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/clock/clocktest"
+)
+
+// machineClock has a wall clock that can be wrong. Both of its clocks can stand still.
+type machineClock struct {
+	clocktest.Virtual
+	mutex sync.Mutex
+	// stopTime is zero while the clocks run. lag is the total duration of the earlier stops.
+	stopTime   time.Time
+	lag        time.Duration
+	wallOffset time.Duration
+}
+
+// readUptime requires c.mutex.
+func (c *machineClock) readUptime() time.Time {
+	if !c.stopTime.IsZero() {
+		return c.stopTime.Add(-c.lag)
+	}
+	return time.Now().Add(-c.lag)
+}
+
+func (c *machineClock) ReadMonotonic() clock.Monotonic {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return clock.Monotonic(c.readUptime().UnixNano())
+}
+
+func (c *machineClock) ReadWall() clock.Timestamp {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return clock.FromTime(c.readUptime().Add(c.wallOffset))
+}
+
+func (c *machineClock) stepWall(step time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.wallOffset += step
+}
+
+// stopClocks returns a function that lets the clocks continue from their readings, and returns the time that they have missed.
+func (c *machineClock) stopClocks() (resume func() time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stopTime = time.Now()
+	return func() time.Duration {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		missed := time.Since(c.stopTime)
+		c.stopTime, c.lag = time.Time{}, c.lag+missed
+		return missed
+	}
+}
+
+// pauseMachines is the pause of a hypervisor. The monotonic clocks never make up for it, and the wall clocks of non-voters do so late.
+// Nodes of the previous release rely on their clocks, so during an upgrade the clocks keep running.
+func (i *injector) pauseMachines(targets []*machine) (heal func()) {
+	return injectIntoEach(targets, func(m *machine) func() {
+		resumeNetwork := m.process.stack.Pause()
+		if !i.hasMaxVersion {
+			return resumeNetwork
+		}
+		resumeClocks, correctionDelay := m.clock.stopClocks(), drawDuration(i.random, 3*time.Second)
+		return func() {
+			missed := resumeClocks()
+			i.clockStops.addInterval(time.Now().Add(-missed), time.Now())
+			if m.isVoter() {
+				m.clock.stepWall(missed)
+			} else {
+				time.AfterFunc(correctionDelay, func() { m.clock.stepWall(missed) })
+			}
+			resumeNetwork()
+		}
+	})
+}
+
+// clockStops records when the clocks of a machine stood still. It is safe for concurrent use.
+type clockStops struct {
+	mutex     sync.Mutex
+	intervals []clock.Interval
+}
+
+var ambiguousRangePattern = regexp.MustCompile(`from (\S+) to (\S+) are ambiguous`)
+
+func (s *clockStops) addInterval(start, end time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.intervals = append(s.intervals, clock.Interval{Earliest: clock.FromTime(start), Latest: clock.FromTime(end)})
+}
+
+// explainsRefusal reports whether message refuses a range of instants that overlaps a stop, as docs/guarantees.md permits.
+func (s *clockStops) explainsRefusal(message string) bool {
+	match := ambiguousRangePattern.FindStringSubmatch(message)
+	if match == nil {
+		return false
+	}
+	from, fromErr := time.Parse(time.RFC3339Nano, match[1])
+	to, toErr := time.Parse(time.RFC3339Nano, match[2])
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return fromErr == nil && toErr == nil && slices.ContainsFunc(s.intervals, clock.Interval{Earliest: clock.FromTime(from), Latest: clock.FromTime(to)}.Overlaps)
+}
+
+// stepOneClock leaves cluster time correct: each majority of the voters still has two correct clocks. Nodes
+// combine measurements of different ages, so it is the same voter's clock throughout a round.
+func (i *injector) stepOneClock(targets []*machine) (heal func()) {
+	nonVoters := slices.DeleteFunc(slices.Clone(targets), (*machine).isVoter)
+	return i.stepClocks(append(nonVoters, i.damageable[0]))
+}
+
+func (i *injector) stepClocks(targets []*machine) (heal func()) {
+	step := time.Duration(selectElement(i.random, -1, 1)) * selectElement(i.random, 50*time.Millisecond, time.Second, time.Minute, 9*time.Hour)
+	i.logEvent("  stepping the clocks of %v by %s", targets, step)
+	return injectIntoEach(targets, func(m *machine) func() {
+		m.clock.stepWall(step)
+		return func() { m.clock.stepWall(-step) }
+	})
+}
