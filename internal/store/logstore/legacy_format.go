@@ -87,7 +87,7 @@ func scanLegacyFile(record fileRecord, content fileContent, visit func(e entry, 
 			offset += legacyHeaderSize + len(decoded.batch.Body) - 1
 		}
 	}
-	result := scanResult{record: record, dirtyEnd: alignDown(len(data))}
+	result := scanResult{record: record, hasUnjudgedEntry: record.Start == 0, dirtyEnd: alignDown(len(data))}
 	result.end, result.isUndecided = validCount, len(content.failedOffsets) > 0
 	result.isLost = len(data) == 0 || len(data)%MinFileSize != 0 || !result.isUndecided && (hasGap || validCount < int(record.End))
 	return result

@@ -176,7 +176,7 @@ func (l *loader) loadFile(file *logFile, read func(size int) (fileContent, error
 	l.fileBytes += int64(size - file.size)
 	file.size, file.record, file.validEnd, file.dirtyEnd = size, result.record, result.validEnd, result.dirtyEnd
 	file.isUndecided, file.failedOffsets = result.isUndecided, content.failedOffsets
-	file.isDamaged = file.isDamaged || result.isLost || result.isUndecided || size == 0 || size%MinFileSize != 0
+	file.isDamaged = file.isDamaged || result.isLost || result.isUndecided || result.hasUnjudgedEntry || size == 0 || size%MinFileSize != 0
 	if !result.isUndecided && file.record.State != recordFree {
 		file.record.State, file.record.End, file.record.WasUnreadable = recordClosed, uint32(result.end), false
 	}

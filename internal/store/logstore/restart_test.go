@@ -2,7 +2,9 @@ package logstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -227,4 +229,27 @@ func TestLoadReadsBufferedFilesFromDisk(t *testing.T) {
 	openWithConfig(t, config)
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
 	require.GreaterOrEqual(t, (after.Inblock-before.Inblock)*512, int64(MinFileSize))
+}
+
+// A crash in a relocation can leave a second copy after a torn group, where no start would notice its loss.
+func TestCopyAfterTheEndOfAFileDoesNotReplaceTheAcknowledgedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := createUsedDisk(t)
+		copies := superblockCopies{directory: directory{disk, testDirectory}}
+		require.NoError(t, copies.load())
+		slices.SortFunc(copies.stored.files, func(a, b fileRecord) int { return cmp.Compare(b.Number, a.Number) }) // The spare files are loaded first.
+		require.NoError(t, copies.write(copies.stored, 0))
+		spare, page := copies.stored.files[0], make([]byte, pageSize)
+		sparePath := testDirectory + "/" + formatFileName(spare.Number)
+		streamSize := encodeEntry(page, 0, entry{testVolume, testSegment, newBatch(1, 100)})
+		written := page[:endGroup(page, encodeEntry(page, streamSize, entry{testVolume, testSegment, newBatch(2, 100)}))]
+		stampSectors(written, 2*pageSize, spare.Key, spare.Generation, firstGroupPage)
+		overwriteFile(t, disk, sparePath, 2*pageSize, written)
+
+		openStore(t, disk, firstBoot+1)
+		time.Sleep(replacementTimeout)
+		image := disk.CrashClone(vfs.CrashCloneCfg{})
+		overwriteFile(t, image, sparePath, 2*pageSize, make([]byte, pageSize))
+		require.Equal(t, intactState, openStore(t, image, firstBoot+2).sealAndVerify(testSegment))
+	})
 }

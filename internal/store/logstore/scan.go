@@ -89,7 +89,9 @@ type scanResult struct {
 	// record has the key and generation that were found, if the superblock lacks them.
 	record fileRecord
 	// isNewer means that the file was used after the superblock was written.
-	isNewer            bool
+	isNewer bool
+	// hasUnjudgedEntry means that a start would not notice the loss of a visited entry.
+	hasUnjudgedEntry   bool
 	validEnd, dirtyEnd int
 }
 
@@ -123,7 +125,10 @@ func scanFile(record fileRecord, content fileContent, visit func(e entry, bodyOf
 	}
 	result.record, result.verdict = record, judgeFile(record, sectors)
 	if record.State != recordFree {
-		scanEntries(content.data, sectors, visit)
+		scanEntries(content.data, sectors, func(e entry, bodyOffset int) {
+			result.hasUnjudgedEntry = result.hasUnjudgedEntry || bodyOffset+len(e.batch.Body) > convertToStreamOffset(result.end*pageSize)
+			visit(e, bodyOffset)
+		})
 	}
 	return result
 }
