@@ -74,7 +74,7 @@ func (t *stepTracker) findBlockedSteps() (blockedCount int, oldest stepProgress)
 }
 
 // ListWarnings describes the blocked moves that this node drives, and the peers that only other nodes reach. It does not block.
-func (s *Service) ListWarnings() []string {
+func (s *driver) ListWarnings() []string {
 	warnings := s.Link.ListRelayWarnings()
 	blockedCount, oldest := s.steps.findBlockedSteps()
 	if blockedCount == 0 {

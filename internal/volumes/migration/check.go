@@ -10,14 +10,18 @@ import (
 	"github.com/varve-storage/varve/internal/base/units"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
-	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
 // maxClockSkew is the largest proven difference between two cluster times at which a move starts.
 const maxClockSkew = 500 * time.Millisecond
 
+// admission checks, on both sides, whether a move may start.
+type admission struct {
+	*core
+}
+
 // checkDestination changes nothing in either cluster, except that it reserves request.StoredBytes briefly.
-func (s *Service) checkDestination(ctx context.Context, peer string, request checkRequest) error {
+func (s *admission) checkDestination(ctx context.Context, peer string, request checkRequest) error {
 	if request.Version = pairingVersion; len(request.Names) > 0 {
 		request.Version = protocolVersion
 	}
@@ -25,7 +29,7 @@ func (s *Service) checkDestination(ctx context.Context, peer string, request che
 		return err
 	}
 	sent := s.Clock.ReadInterval()
-	response, err := callPeer[checkResponse](ctx, s, peer, checkMethod, request)
+	response, err := callPeer[checkResponse](ctx, s.core, peer, checkMethod, request)
 	if err != nil {
 		return err
 	}
@@ -41,7 +45,7 @@ func computeMinSkew(sent clock.Interval, response checkResponse, answered clock.
 	return max(sent.Earliest.Sub(response.Received.Latest), response.Replied.Earliest.Sub(answered.Latest), 0)
 }
 
-func (s *Service) handleCheck(ctx context.Context, peer string, request checkRequest) (response checkResponse, err error) {
+func (s *admission) handleCheck(ctx context.Context, peer string, request checkRequest) (response checkResponse, err error) {
 	response.Received = s.Clock.ReadInterval()
 	if err := s.checkVersions(ctx, peer, request); err != nil {
 		return response, err
@@ -70,7 +74,7 @@ func (s *Service) handleCheck(ctx context.Context, peer string, request checkReq
 }
 
 // checkVersions accepts a pairing at any version, and a move only if both this cluster and the sender of request have protocolVersion.
-func (s *Service) checkVersions(ctx context.Context, peer string, request checkRequest) error {
+func (s *admission) checkVersions(ctx context.Context, peer string, request checkRequest) error {
 	current, err := s.Catalog.GetClusterVersion(ctx)
 	olderCluster := peer
 	switch {
@@ -84,12 +88,8 @@ func (s *Service) checkVersions(ctx context.Context, peer string, request checkR
 	return fmt.Errorf("%w: moves need cluster version %d in both clusters; upgrade all nodes of cluster %q", ErrRefused, max(request.Version, protocolVersion), olderCluster)
 }
 
-func (s *Service) newNameConflictError(name string) error {
-	return fmt.Errorf("%w: cluster %q has a volume %q, which may be deleted; delete and purge it there first", volume.ErrExists, s.Cluster, name)
-}
-
 // checkSpace counts what the open incoming moves have yet to pull.
-func (s *Service) checkSpace(ctx context.Context, storedBytes, availableBytes uint64) error {
+func (s *admission) checkSpace(ctx context.Context, storedBytes, availableBytes uint64) error {
 	moves, err := s.Registry.ListMoves(ctx, false)
 	if err != nil {
 		return err

@@ -78,10 +78,10 @@ func checkRefusalOutlastsDelayedMessages(t *testing.T, source, destination *Serv
 		require.NoError(t, err)
 		require.Equal(t, registry.Aborted, decided.State)
 	}
-	requireRefused(callPeer[outcome](ctx, source, "b", refuseMethod, proposal.ID))
+	requireRefused(callPeer[outcome](ctx, source.core, "b", refuseMethod, proposal.ID))
 	for range 2 {
-		requireRefused(callPeer[outcome](ctx, source, "b", prepareMethod, proposal))
-		requireRefused(callPeer[outcome](ctx, source, "b", importMethod, offer{Move: proposal.ID}))
+		requireRefused(callPeer[outcome](ctx, source.core, "b", prepareMethod, proposal))
+		requireRefused(callPeer[outcome](ctx, source.core, "b", importMethod, offer{Move: proposal.ID}))
 		move, err := destination.Registry.GetMove(ctx, proposal.ID)
 		require.NoError(t, err)
 		require.NoError(t, destination.discardRefusedMove(ctx, move))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
@@ -16,9 +18,17 @@ const (
 	abortListingConcurrency = 8
 )
 
+// commands starts, commits and aborts the outgoing moves.
+type commands struct {
+	*core
+	admission *admission
+	// abortListingSlots bounds the memory of concurrent calls of Abort.
+	abortListingSlots *semaphore.Weighted
+}
+
 // Commit fences the writers of prepared moves, and returns once their destinations
 // can attach the volumes. From the fence on, a move finishes without its caller.
-func (s *Service) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Move, error) {
+func (s *commands) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Move, error) {
 	if len(moveIDs) > maxVolumeCount {
 		return nil, fmt.Errorf("%w: %d moves exceed the limit of %d", volume.ErrInvalidArgument, len(moveIDs), maxVolumeCount)
 	}
@@ -39,7 +49,7 @@ func (s *Service) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Mov
 }
 
 // checkCommit repeats the checks whose result may have changed during the warm-up.
-func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (registry.Move, error) {
+func (s *commands) checkCommit(ctx context.Context, moveID id.Move) (registry.Move, error) {
 	move, err := s.Registry.GetMove(ctx, moveID)
 	switch {
 	case err != nil:
@@ -49,17 +59,17 @@ func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (registry.Mov
 		err = s.newAbortedError(move)
 	case move.State == registry.Warming:
 		s.Volumes.DrainForMove(ctx, move.Volume)
-		err = errors.Join(s.Volumes.CheckNoRestorePlan(ctx, move.Name), s.checkDestination(ctx, move.Peer, checkRequest{Names: []string{move.Name}}))
+		err = errors.Join(s.Volumes.CheckNoRestorePlan(ctx, move.Name), s.admission.checkDestination(ctx, move.Peer, checkRequest{Names: []string{move.Name}}))
 	}
 	return move, err
 }
 
-func (s *Service) newAbortedError(move registry.Move) error {
+func (s *commands) newAbortedError(move registry.Move) error {
 	return fmt.Errorf("%w: volume %q remains in cluster %q, because move %s has ended: %s", ErrWrongState, move.Name, s.Cluster, move.ID, move.Reason)
 }
 
 // markLeaving ends the warm-up. From then on no command changes or attaches the volume.
-func (s *Service) markLeaving(ctx context.Context, move registry.Move) error {
+func (s *commands) markLeaving(ctx context.Context, move registry.Move) error {
 	if move.State != registry.Warming {
 		return nil
 	}
@@ -76,22 +86,9 @@ func (s *Service) markLeaving(ctx context.Context, move registry.Move) error {
 	return err
 }
 
-// newTransition returns a mutation that replaces any of the previous states with next.
-func newTransition(next registry.State, previous ...registry.State) func(*registry.Move) error {
-	return func(move *registry.Move) error {
-		err := requireState(move, previous...)
-		move.State = next
-		return err
-	}
-}
-
-func (s *Service) waitForOutcome(ctx context.Context, moveID id.Move) (registry.Move, error) {
-	return s.Registry.WaitForMove(ctx, moveID, func(move registry.Move) bool { return move.State.IsImported() || move.State == registry.Aborted })
-}
-
 // Abort ends the outgoing move of a volume, if it has one, and returns once the volume can
 // be attached here. After the fence that needs the destination, which may have imported the volume.
-func (s *Service) Abort(ctx context.Context, name string) error {
+func (s *commands) Abort(ctx context.Context, name string) error {
 	// A concurrent Prepare either stores its move before the listing, or fails on this record.
 	if err := s.Registry.RecordAbort(ctx, name, s.readTime()); err != nil {
 		return err
@@ -119,7 +116,7 @@ func (s *Service) Abort(ctx context.Context, name string) error {
 }
 
 // listMovesForAbort returns the outgoing moves of the volumes called name.
-func (s *Service) listMovesForAbort(ctx context.Context, name string, includeClosed bool) (selected []registry.Move, _ error) {
+func (s *commands) listMovesForAbort(ctx context.Context, name string, includeClosed bool) (selected []registry.Move, _ error) {
 	if err := s.abortListingSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -134,15 +131,9 @@ func (s *Service) listMovesForAbort(ctx context.Context, name string, includeClo
 }
 
 // requestAbort needs no answer from the destination only if the volume was never offered.
-func (s *Service) requestAbort(move *registry.Move) error {
+func (s *commands) requestAbort(move *registry.Move) error {
 	if move.State == registry.Warming {
 		return s.markAborted(move, reasonAborted)
 	}
 	return newTransition(registry.Aborting, registry.Leaving)(move)
-}
-
-// markAborted applies to a move whose outcome is not an import.
-func (s *Service) markAborted(move *registry.Move, reason string) error {
-	move.Reason, move.EndedAt = reason, s.readTime()
-	return newTransition(registry.Aborted, "", registry.Warming, registry.Leaving, registry.Aborting)(move)
 }

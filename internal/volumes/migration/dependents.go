@@ -24,7 +24,7 @@ type dependents struct {
 }
 
 // listDependents returns the dependents of all moves.
-func (s *Service) listDependents(ctx context.Context) (dependents, error) {
+func (s *hydrator) listDependents(ctx context.Context) (dependents, error) {
 	// A move with catalog.PinAllBlocks has no pin of its root. So the moves are read first.
 	moves, movesErr := s.Registry.ListMoves(ctx, false)
 	roots, rootsErr := s.Catalog.ListRoots(ctx)
@@ -52,7 +52,7 @@ func (d dependents) isEmpty() bool {
 	return len(d.Volumes)+len(d.Snapshots)+len(d.Pins)+len(d.moves) == 0
 }
 
-func (s *Service) endUnneededHydrationsPeriodically(ctx context.Context) error {
+func (s *hydrator) endUnneededHydrationsPeriodically(ctx context.Context) error {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for moveCount := 0; retry.Sleep(ctx, max(dependentsPollInterval, time.Duration(moveCount)*pollTimePerMove)) == nil; {
 		open, _ := s.Registry.ListCachedMoves()
@@ -67,7 +67,7 @@ func (s *Service) endUnneededHydrationsPeriodically(ctx context.Context) error {
 }
 
 // endUnneededHydrations releases the sources of the incoming moves in open that have no dependent.
-func (s *Service) endUnneededHydrations(ctx context.Context, open []registry.Move) (err error) {
+func (s *hydrator) endUnneededHydrations(ctx context.Context, open []registry.Move) (err error) {
 	candidates := slices.DeleteFunc(open, func(move registry.Move) bool {
 		if move.Direction != registry.Incoming || move.State != registry.Hydrating || s.mayHaveImportedVolume(ctx, move) {
 			return true
@@ -98,7 +98,7 @@ func (s *Service) endUnneededHydrations(ctx context.Context, open []registry.Mov
 }
 
 // mayHaveImportedVolume returns false only if the volume that move has created is purged or has left.
-func (s *Service) mayHaveImportedVolume(ctx context.Context, move registry.Move) bool {
+func (s *hydrator) mayHaveImportedVolume(ctx context.Context, move registry.Move) bool {
 	record, err := s.Catalog.GetVolume(ctx, move.Volume)
 	return !record.Root.IsZero() || err != nil && !errors.Is(err, catalog.ErrNotFound)
 }

@@ -28,7 +28,12 @@ const (
 	publishPagesTimeout = 250 * time.Millisecond
 )
 
-func (s *Service) handlePrepare(ctx context.Context, peer string, proposal registry.Proposal) (outcome, error) {
+// destination decides the incoming moves.
+type destination struct {
+	*core
+}
+
+func (s *destination) handlePrepare(ctx context.Context, peer string, proposal registry.Proposal) (outcome, error) {
 	if err := cmp.Or(id.ValidateName(proposal.Name), s.checkRestoreConfirmed(ctx)); err != nil {
 		return outcome{}, err
 	}
@@ -48,7 +53,7 @@ func (s *Service) handlePrepare(ctx context.Context, peer string, proposal regis
 }
 
 // createIncomingMove returns the existing record of the move, if there is one.
-func (s *Service) createIncomingMove(
+func (s *destination) createIncomingMove(
 	ctx context.Context, peer string, identity *registry.PeerIdentity, proposal registry.Proposal, conditions ...catalog.Option,
 ) (registry.Move, error) {
 	return s.Registry.UpdateMove(ctx, proposal.ID, func(move *registry.Move) error {
@@ -61,7 +66,7 @@ func (s *Service) createIncomingMove(
 	}, conditions...)
 }
 
-func (s *Service) newIncomingMove(peer string, proposal registry.Proposal) registry.Move {
+func (s *destination) newIncomingMove(peer string, proposal registry.Proposal) registry.Move {
 	return registry.Move{
 		Proposal: proposal, Direction: registry.Incoming, Peer: peer,
 		Volume: id.NewRandom[id.Volume](), State: registry.Warming, StartedAt: s.readTime(),
@@ -76,12 +81,12 @@ func getOutcome(move registry.Move) outcome {
 	return outcome{State: move.State, Reason: move.Reason}
 }
 
-func (s *Service) handleRefuse(ctx context.Context, peer string, moveID id.Move) (outcome, error) {
+func (s *destination) handleRefuse(ctx context.Context, peer string, moveID id.Move) (outcome, error) {
 	return s.refuseMove(ctx, peer, moveID, reasonAborted)
 }
 
 // refuseMove decides against a move, known or not, unless it is decided already.
-func (s *Service) refuseMove(ctx context.Context, peer string, moveID id.Move, reason string) (outcome, error) {
+func (s *destination) refuseMove(ctx context.Context, peer string, moveID id.Move, reason string) (outcome, error) {
 	move, err := s.Registry.UpdateMove(ctx, moveID, func(move *registry.Move) error {
 		if move.State == "" {
 			*move = s.newIncomingMove(peer, registry.Proposal{ID: moveID})
@@ -96,7 +101,7 @@ func (s *Service) refuseMove(ctx context.Context, peer string, moveID id.Move, r
 }
 
 // reportOutcome saves a refusal before the source learns of it. Without that record, a restore repeats the import.
-func (s *Service) reportOutcome(ctx context.Context, move registry.Move) (outcome, error) {
+func (s *destination) reportOutcome(ctx context.Context, move registry.Move) (outcome, error) {
 	if move.State == registry.Aborting { // discardRefusedMove has saved that of an aborted move.
 		if err := s.Handovers.SaveOutcome(ctx, move, handover.StageAborted); err != nil {
 			return outcome{}, err
@@ -106,7 +111,7 @@ func (s *Service) reportOutcome(ctx context.Context, move registry.Move) (outcom
 }
 
 // discardRefusedMove removes the snapshots that an import may have staged.
-func (s *Service) discardRefusedMove(ctx context.Context, move registry.Move) error {
+func (s *destination) discardRefusedMove(ctx context.Context, move registry.Move) error {
 	if _, err := s.reportOutcome(ctx, move); err != nil {
 		return err
 	}
@@ -122,7 +127,7 @@ func (s *Service) discardRefusedMove(ctx context.Context, move registry.Move) er
 }
 
 // handleImport decides a move, unless it is decided already.
-func (s *Service) handleImport(ctx context.Context, peer string, sealed offer) (outcome, error) {
+func (s *destination) handleImport(ctx context.Context, peer string, sealed offer) (outcome, error) {
 	move, err := s.getPeerMove(ctx, peer, sealed.Move, registry.Incoming)
 	if err == nil && move.State == registry.Warming {
 		defect.PauseAt(ctx, defect.PointMoveOffered)
@@ -145,7 +150,7 @@ func (s *Service) handleImport(ctx context.Context, peer string, sealed offer) (
 	return s.reportOutcome(ctx, move)
 }
 
-func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed offer) error {
+func (s *destination) importVolume(ctx context.Context, move registry.Move, sealed offer) error {
 	if sealed.Volume == nil || sealed.Volume.Root.IsZero() {
 		return fmt.Errorf("%w: the offer has no root", ErrRefused)
 	}
@@ -190,7 +195,7 @@ func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed o
 }
 
 // waitForLastStamp keeps stamps from decreasing if the source's cluster time is ahead.
-func (s *Service) waitForLastStamp(ctx context.Context, stamp clock.Timestamp) error {
+func (s *destination) waitForLastStamp(ctx context.Context, stamp clock.Timestamp) error {
 	if ahead := stamp.Sub(s.Clock.ReadInterval().Latest); ahead > maxStampWait {
 		return fmt.Errorf("%w: the last write is stamped %s after the time of cluster %q", ErrRefused, ahead.Round(time.Millisecond), s.Cluster)
 	}
@@ -198,7 +203,7 @@ func (s *Service) waitForLastStamp(ctx context.Context, stamp clock.Timestamp) e
 }
 
 // commitImport records the move in the history of index, and creates the volume with the resulting root.
-func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest *registry.Manifest, index *timeindex.Index) error {
+func (s *destination) commitImport(ctx context.Context, move registry.Move, manifest *registry.Manifest, index *timeindex.Index) error {
 	now, imports := max(s.readTime(), manifest.Volume.PublishedTime+1), []id.Move{move.ID}
 	event := timeindex.Event{Time: now, Kind: timeindex.EventMove, Detail: fmt.Sprintf("from cluster %s to cluster %s", move.Peer, s.Cluster)}
 	update, err := index.Prepare(ctx, timeindex.Change{Events: []timeindex.Event{event}})
@@ -232,7 +237,7 @@ func newImportPin(move registry.Move, root block.Hash) catalog.Pin {
 }
 
 // newImportedVolume returns the record that an incoming move gives to offered, the record at the source.
-func (s *Service) newImportedVolume(move registry.Move, offered catalog.Volume) catalog.Volume {
+func (s *destination) newImportedVolume(move registry.Move, offered catalog.Volume) catalog.Volume {
 	record := newDetachedCopy(offered, move.Volume, move.Name)
 	record.Labels = move.Claim.AddGrant(record.Labels, s.Cluster)
 	record.Lineage, record.OwnershipEpoch = offered.GetLineage(), move.Epoch
@@ -248,4 +253,27 @@ func newDetachedCopy(record catalog.Volume, volumeID id.Volume, name string) cat
 	record.Attachment, record.Segments, record.GCHold, record.LostTail, record.LeaseOutstanding = nil, nil, nil, nil, false
 	record.LastRestore.RequestRevision = 0 // It orders restores only within one catalog.
 	return record
+}
+
+// listSourceSnapshots also returns those that were deleted here since, because a clone may still need their blocks.
+func (s *destination) listSourceSnapshots(ctx context.Context, move registry.Move) (snapshots []catalog.Snapshot, err error) {
+	for {
+		page, err := callPeer[[]catalog.Snapshot](ctx, s.core, move.Peer, snapshotsMethod, snapshotsRequest{Move: move.ID, Offset: uint(len(snapshots))})
+		if snapshots = append(snapshots, page...); err != nil || len(page) < snapshotsPerPage {
+			return snapshots, err
+		}
+	}
+}
+
+// requireUnexpiredMove returns the condition under which a new record of a move is not that of a
+// delayed duplicate. A move that its source has open cannot have expired before that answer.
+func (s *destination) requireUnexpiredMove(ctx context.Context, peer string, moveID id.Move) (catalog.Option, error) {
+	expiryCount, err := s.Registry.GetExpiryCount(ctx, peer)
+	if err == nil && expiryCount > 0 {
+		var current offer
+		if current, err = callPeer[offer](ctx, s.core, peer, offerMethod, moveID); current.State.IsFinal() {
+			err = fmt.Errorf("%w: move %s is %s", ErrWrongState, moveID, current.State)
+		}
+	}
+	return s.Registry.RequireExpiryCount(peer, expiryCount), err
 }

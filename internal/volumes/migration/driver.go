@@ -25,8 +25,17 @@ type stepKey struct {
 	state registry.State
 }
 
+// driver runs this node's share of the open moves.
+type driver struct {
+	*core
+	source      *source
+	destination *destination
+	hydrator    *hydrator
+	steps       stepTracker
+}
+
 // driveMoves runs the current step of each open move that membership assigns to this node.
-func (s *Service) driveMoves(ctx context.Context) error {
+func (s *driver) driveMoves(ctx context.Context) error {
 	var steps sync.WaitGroup
 	defer steps.Wait()
 	running := map[stepKey]context.CancelFunc{}
@@ -63,7 +72,7 @@ func (s *Service) driveMoves(ctx context.Context) error {
 }
 
 // repeatStep returns once the move has left the state of key, or ctx has ended.
-func (s *Service) repeatStep(ctx context.Context, key stepKey) {
+func (s *driver) repeatStep(ctx context.Context, key stepKey) {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for delay := minRetryDelay; ctx.Err() == nil; {
 		move, err := s.Registry.GetMove(ctx, key.move)
@@ -83,16 +92,16 @@ func (s *Service) repeatStep(ctx context.Context, key stepKey) {
 	}
 }
 
-func (s *Service) runStep(ctx context.Context, move registry.Move) error {
+func (s *driver) runStep(ctx context.Context, move registry.Move) error {
 	type step = func(context.Context, registry.Move) error
 	run := map[registry.Direction]map[registry.State]step{
 		registry.Outgoing: {
-			registry.Warming: s.expireWarming, registry.Leaving: s.handOverVolume, registry.Aborting: s.requestRefusal,
-			registry.Hydrating: s.followDestination, registry.Releasing: s.finishRelease,
+			registry.Warming: s.source.expireWarming, registry.Leaving: s.source.handOverVolume, registry.Aborting: s.source.requestRefusal,
+			registry.Hydrating: s.source.followDestination, registry.Releasing: s.source.finishRelease,
 		},
 		registry.Incoming: {
-			registry.Warming: s.warmUntilDecided, registry.Aborting: s.discardRefusedMove,
-			registry.Hydrating: s.hydrateMove, registry.Releasing: s.releaseSource,
+			registry.Warming: s.hydrator.warmUntilDecided, registry.Aborting: s.destination.discardRefusedMove,
+			registry.Hydrating: s.hydrator.hydrateMove, registry.Releasing: s.hydrator.releaseSource,
 		},
 	}[move.Direction][move.State]
 	if run == nil {

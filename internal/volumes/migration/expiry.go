@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
 
@@ -20,7 +18,12 @@ const (
 	keptOutcomeCount = 10_000
 )
 
-func (s *Service) expireOutcomesPeriodically(ctx context.Context) error {
+// expirer deletes the records of old moves.
+type expirer struct {
+	*core
+}
+
+func (s *expirer) expireOutcomesPeriodically(ctx context.Context) error {
 	for retry.Sleep(ctx, outcomeExpiryInterval) == nil {
 		if !s.isCoordinator() {
 			continue
@@ -34,7 +37,7 @@ func (s *Service) expireOutcomesPeriodically(ctx context.Context) error {
 
 // expireOutcomes deletes, beyond the newest keptCount of each peer, the moves that
 // both clusters had closed before any backup that either can be restored to.
-func (s *Service) expireOutcomes(ctx context.Context, keptCount int) error {
+func (s *expirer) expireOutcomes(ctx context.Context, keptCount int) error {
 	moves, err := s.Registry.ListMoves(ctx, true)
 	slices.SortFunc(moves, func(a, b registry.Move) int { return cmp.Compare(b.EndedAt, a.EndedAt) })
 	closedByPeer := map[string][]id.Move{}
@@ -51,12 +54,12 @@ func (s *Service) expireOutcomes(ctx context.Context, keptCount int) error {
 	return err
 }
 
-func (s *Service) expirePeerOutcomes(ctx context.Context, peer string, moveIDs []id.Move) error {
+func (s *expirer) expirePeerOutcomes(ctx context.Context, peer string, moveIDs []id.Move) error {
 	moveIDs, err := s.selectExpirableMoves(ctx, peer, moveIDs)
 	if err != nil || len(moveIDs) == 0 {
 		return err
 	}
-	switch agreed, err := callPeer[[]id.Move](ctx, s, peer, expirableMethod, moveIDs); {
+	switch agreed, err := callPeer[[]id.Move](ctx, s.core, peer, expirableMethod, moveIDs); {
 	case errors.Is(err, registry.ErrNotPaired):
 		return nil // A former peer adds none.
 	case err != nil:
@@ -71,7 +74,7 @@ func (s *Service) expirePeerOutcomes(ctx context.Context, peer string, moveIDs [
 }
 
 // selectExpirableMoves returns those of moveIDs that are open neither in this catalog nor in one of its backups, and that no backup predates.
-func (s *Service) selectExpirableMoves(ctx context.Context, peer string, moveIDs []id.Move) ([]id.Move, error) {
+func (s *expirer) selectExpirableMoves(ctx context.Context, peer string, moveIDs []id.Move) ([]id.Move, error) {
 	restore, restoreErr := s.Catalog.GetRestore(ctx)
 	moves, movesErr := s.Registry.ListPeerMoves(ctx, peer, true)
 	backupTimes, backupsErr := s.Catalog.GetBackupTimes(ctx)
@@ -85,21 +88,8 @@ func (s *Service) selectExpirableMoves(ctx context.Context, peer string, moveIDs
 	return slices.DeleteFunc(moveIDs, func(moveID id.Move) bool { return isNeeded[moveID] }), nil
 }
 
-// requireUnexpiredMove returns the condition under which a new record of a move is not that of a
-// delayed duplicate. A move that its source has open cannot have expired before that answer.
-func (s *Service) requireUnexpiredMove(ctx context.Context, peer string, moveID id.Move) (catalog.Option, error) {
-	expiryCount, err := s.Registry.GetExpiryCount(ctx, peer)
-	if err == nil && expiryCount > 0 {
-		var current offer
-		if current, err = callPeer[offer](ctx, s, peer, offerMethod, moveID); current.State.IsFinal() {
-			err = fmt.Errorf("%w: move %s is %s", ErrWrongState, moveID, current.State)
-		}
-	}
-	return s.Registry.RequireExpiryCount(peer, expiryCount), err
-}
-
 // selectExpiredMoves is a handover.SelectExpiredFunc. The catalog has each move before its first handover record, unless it was restored since.
-func (s *Service) selectExpiredMoves(ctx context.Context, moveIDs []id.Move) ([]id.Move, error) {
+func (s *expirer) selectExpiredMoves(ctx context.Context, moveIDs []id.Move) ([]id.Move, error) {
 	before, beforeErr := s.Catalog.GetRestore(ctx)
 	unknown, unknownErr := s.Registry.SelectUnknownMoves(ctx, moveIDs)
 	if len(unknown) == 0 {

@@ -29,34 +29,41 @@ const (
 	lossPollInterval = 5 * time.Second
 )
 
+// hydrator pulls the blocks of the incoming moves, and releases their sources.
+type hydrator struct {
+	*core
+	destination *destination
+	config      hydration.Config
+}
+
 // warmUntilDecided copies the hot set. It also decides the move if the source has sealed or aborted it without saying so.
-func (s *Service) warmUntilDecided(ctx context.Context, move registry.Move) error {
+func (s *hydrator) warmUntilDecided(ctx context.Context, move registry.Move) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { _ = s.Gateway.OpenConnections(ctx, move.ID) })
-	tasks.Go(func() { _ = hydration.Warm(ctx, s.hydration, move) }) // The progress has the failure.
+	tasks.Go(func() { _ = hydration.Warm(ctx, s.config, move) }) // The progress has the failure.
 	for wasSealed := false; ; {
 		if err := retry.Sleep(ctx, offerPollInterval); err != nil {
 			return err
 		}
-		current, err := callPeer[offer](ctx, s, move.Peer, offerMethod, move.ID)
+		current, err := callPeer[offer](ctx, s.core, move.Peer, offerMethod, move.ID)
 		switch {
 		case errors.Is(err, registry.ErrUnknownMove), errors.Is(err, registry.ErrNotPaired), current.State == registry.Aborted, current.State.IsImported():
-			_, err = s.refuseMove(ctx, move.Peer, move.ID, "the source no longer offers the volume")
+			_, err = s.destination.refuseMove(ctx, move.Peer, move.ID, "the source no longer offers the volume")
 			return err
 		case err != nil:
 			return err
 		case current.Volume != nil && wasSealed:
-			_, err = s.handleImport(ctx, move.Peer, current)
+			_, err = s.destination.handleImport(ctx, move.Peer, current)
 			return err
 		}
 		wasSealed = current.Volume != nil
 	}
 }
 
-func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
+func (s *hydrator) hydrateMove(ctx context.Context, move registry.Move) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -73,7 +80,7 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 	if err != nil {
 		return errors.Join(err, s.saveHydrationFailure(ctx, move, err))
 	}
-	if err := hydration.Hydrate(ctx, s.hydration, current, roots); err != nil {
+	if err := hydration.Hydrate(ctx, s.config, current, roots); err != nil {
 		return err
 	}
 	if err := s.waitUntilBlocksAreChecked(ctx, current, roots); err != nil {
@@ -86,7 +93,7 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 
 // waitUntilBlocksAreChecked returns once the pool has checked its losses, or this node has checked the blocks of move.
 // The former covers all moves, and so waits for any source that is unreachable.
-func (s *Service) waitUntilBlocksAreChecked(ctx context.Context, move registry.Move, roots []block.Hash) error {
+func (s *hydrator) waitUntilBlocksAreChecked(ctx context.Context, move registry.Move, roots []block.Hash) error {
 	if s.WaitUntilLossesAreChecked == nil {
 		return nil
 	}
@@ -109,9 +116,9 @@ func (s *Service) waitUntilBlocksAreChecked(ctx context.Context, move registry.M
 }
 
 // restoreLostBlocks reports whether every block of move has had three copies since the last loss in the pool.
-func (s *Service) restoreLostBlocks(ctx context.Context, move registry.Move, roots []block.Hash) bool {
+func (s *hydrator) restoreLostBlocks(ctx context.Context, move registry.Move, roots []block.Hash) bool {
 	revisionBefore, isSettled, err := s.GetLossRevision(ctx)
-	if err != nil || !isSettled || hydration.RepeatWalk(ctx, s.hydration, move, roots) != nil {
+	if err != nil || !isSettled || hydration.RepeatWalk(ctx, s.config, move, roots) != nil {
 		return false
 	}
 	revisionAfter, _, err := s.GetLossRevision(ctx)
@@ -119,7 +126,7 @@ func (s *Service) restoreLostBlocks(ctx context.Context, move registry.Move, roo
 }
 
 // saveHydrationFailure records why a hydration could not start. Its next progress clears that.
-func (s *Service) saveHydrationFailure(ctx context.Context, move registry.Move, cause error) error {
+func (s *hydrator) saveHydrationFailure(ctx context.Context, move registry.Move, cause error) error {
 	progress, err := s.Registry.GetProgress(ctx, move.ID)
 	if err != nil || progress.Failure != "" {
 		return err
@@ -129,7 +136,7 @@ func (s *Service) saveHydrationFailure(ctx context.Context, move registry.Move, 
 }
 
 // releaseSource tells the source first, so that its space is collectable when a volume shows as hydrated.
-func (s *Service) releaseSource(ctx context.Context, move registry.Move) error {
+func (s *hydrator) releaseSource(ctx context.Context, move registry.Move) error {
 	defect.PauseAt(ctx, defect.PointMoveReleasing)
 	if err := s.Handovers.SaveOutcome(ctx, move, handover.StageReleased); err != nil {
 		return err
@@ -138,7 +145,7 @@ func (s *Service) releaseSource(ctx context.Context, move registry.Move) error {
 		if move.IsSourceReleased { // A restored source may have an aborted record, whose release it refuses.
 			return nil
 		}
-		_, err := callPeer[struct{}](ctx, s, move.Peer, releaseMethod, move.ID)
+		_, err := callPeer[struct{}](ctx, s.core, move.Peer, releaseMethod, move.ID)
 		if errors.Is(err, registry.ErrNotPaired) || errors.Is(err, registry.ErrUnknownMove) {
 			return nil // The source was unpaired or replaced.
 		}
@@ -161,7 +168,7 @@ func (s *Service) releaseSource(ctx context.Context, move registry.Move) error {
 
 // removeImport removes a move from the imports of all volumes and snapshots. It
 // repeats until no command is left that could copy the import from its pin to a new record.
-func (s *Service) removeImport(ctx context.Context, moveID id.Move) error {
+func (s *hydrator) removeImport(ctx context.Context, moveID id.Move) error {
 	for {
 		roots, err := s.Catalog.ListLiveRoots(ctx)
 		if err != nil {
@@ -185,7 +192,7 @@ func mayCopyImports(pin catalog.Pin) bool {
 	return pin.Purpose == catalog.PinClone || pin.Purpose == catalog.PinRestore || pin.Purpose == catalog.PinSnapshot
 }
 
-func (s *Service) removeImportFromRoots(ctx context.Context, moveID id.Move, roots catalog.Roots) (changeCount int, err error) {
+func (s *hydrator) removeImportFromRoots(ctx context.Context, moveID id.Move, roots catalog.Roots) (changeCount int, err error) {
 	removeMove := func(imports *[]id.Move) error {
 		*imports = slices.DeleteFunc(*imports, func(other id.Move) bool { return other == moveID })
 		return nil

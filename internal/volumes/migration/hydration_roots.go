@@ -20,8 +20,8 @@ func derivePinID(moveID id.Move, label string) id.Pin {
 }
 
 // listHydrationRoots returns the current record of an incoming move, and the roots to store besides its own.
-func (s *Service) listHydrationRoots(ctx context.Context, move registry.Move) (registry.Move, []block.Hash, error) {
-	snapshots, listErr := s.listSourceSnapshots(ctx, move)
+func (s *hydrator) listHydrationRoots(ctx context.Context, move registry.Move) (registry.Move, []block.Hash, error) {
+	snapshots, listErr := s.destination.listSourceSnapshots(ctx, move)
 	// A restored source sets RestoreTime before it can return an incomplete list.
 	move, err := s.Registry.GetMove(ctx, move.ID)
 	if err != nil || move.RestoreTime == 0 {
@@ -51,7 +51,7 @@ func listSnapshotRoots(snapshots []catalog.Snapshot) []block.Hash {
 }
 
 // pinAndListImportingRoots returns the snapshots and pins that read through a move. They include a new pin of each such volume.
-func (s *Service) pinAndListImportingRoots(ctx context.Context, moveID id.Move) (catalog.Roots, error) {
+func (s *hydrator) pinAndListImportingRoots(ctx context.Context, moveID id.Move) (catalog.Roots, error) {
 	roots, err := s.Catalog.ListRoots(ctx)
 	roots = roots.SelectImporting(moveID)
 	volumePins, pinErr := mapConcurrently(roots.Volumes, func(record catalog.Volume) (catalog.Pin, error) {
@@ -77,7 +77,7 @@ func (s *Service) pinAndListImportingRoots(ctx context.Context, moveID id.Move) 
 
 // retainImportForBackups adds the imported roots to the newest backup. A catalog
 // that is restored to before the import can then repeat it, although the source was released.
-func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move) error {
+func (s *hydrator) retainImportForBackups(ctx context.Context, move registry.Move) error {
 	backupTimes, err := s.Catalog.GetBackupTimes(ctx)
 	if err != nil || backupTimes.Earliest > move.ImportedAt && !s.mayHaveImportedVolume(ctx, move) {
 		return err
@@ -86,7 +86,7 @@ func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move
 }
 
 // retainRootsForBackups pins move.Root and the snapshots of move.Volume. requireRetained must fail once move.Root can be collected.
-func (s *Service) retainRootsForBackups(ctx context.Context, move registry.Move, requireRetained catalog.Option) error {
+func (s *hydrator) retainRootsForBackups(ctx context.Context, move registry.Move, requireRetained catalog.Option) error {
 	backupTimes, err := s.Catalog.GetBackupTimes(ctx)
 	if err != nil || backupTimes.Latest == 0 {
 		return err

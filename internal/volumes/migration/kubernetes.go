@@ -38,7 +38,7 @@ func assignKubernetesClaims(request PrepareRequest, candidates []candidate) erro
 }
 
 // checkKubernetesClaims refuses the granted references whose claim is bound here. It would keep its volume, and not adopt the moved one.
-func (s *Service) checkKubernetesClaims(ctx context.Context, references []claimlabels.Reference) error {
+func (s *admission) checkKubernetesClaims(ctx context.Context, references []claimlabels.Reference) error {
 	isGranted := map[string]bool{}
 	for _, reference := range references {
 		if reference.GrantedNamespace != "" && reference.Name != "" {

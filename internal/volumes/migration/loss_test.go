@@ -157,7 +157,7 @@ func TestOutcomeExpiresOnlyWhenNoBackupNeedsIt(t *testing.T) {
 			require.NoError(m.t, err)
 			require.Empty(m.t, page.Entries)
 		}
-		_, err = callPeer[outcome](m.ctx, a.Service, "b", prepareMethod, closed[0].Proposal)
+		_, err = callPeer[outcome](m.ctx, a.core, "b", prepareMethod, closed[0].Proposal)
 		require.ErrorIs(m.t, err, registry.ErrUnknownMove, "a delayed duplicate must not open the move again")
 		require.NoError(m.t, moveVolume(m.ctx, b.Service, "a"))
 	})

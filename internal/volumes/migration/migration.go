@@ -15,7 +15,6 @@ package migration
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 
@@ -79,21 +78,43 @@ type Config struct {
 }
 
 // Service runs the commands of moves and pairing on any node, and drives this node's share of the open moves.
+// Each part uses only those before it.
 type Service struct {
-	Config
-	hydration hydration.Config
-	steps     stepTracker
-	// abortListingSlots bounds the memory of concurrent calls of Abort.
-	abortListingSlots *semaphore.Weighted
+	*core
+	*admission
+	*source
+	*destination
+	*hydrator
+	*commands
+	*reporter
+	*driver
+	*historyExchange
+	*replayer
+	*ownerSelector
+	*recovery
+	*expirer
+	*pairing
 }
 
 // NewService registers the service's methods on config.Link.
 func NewService(config Config) *Service {
-	s := &Service{Config: config, hydration: hydration.Config{
-		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index,
-	}}
-	s.steps.steps, s.hydration.OnProgress = map[stepKey]stepProgress{}, s.steps.recordStoredBatch
-	s.abortListingSlots = semaphore.NewWeighted(abortListingConcurrency)
+	s := &Service{core: &core{config}}
+	s.admission = &admission{core: s.core}
+	s.source = &source{core: s.core}
+	s.destination = &destination{core: s.core}
+	s.hydrator = &hydrator{core: s.core, destination: s.destination}
+	s.commands = &commands{core: s.core, admission: s.admission, abortListingSlots: semaphore.NewWeighted(abortListingConcurrency)}
+	s.reporter = &reporter{core: s.core}
+	s.driver = &driver{core: s.core, source: s.source, destination: s.destination, hydrator: s.hydrator, steps: stepTracker{steps: map[stepKey]stepProgress{}}}
+	s.historyExchange = &historyExchange{core: s.core, source: s.source, destination: s.destination}
+	s.replayer = &replayer{core: s.core, source: s.source, destination: s.destination, hydrator: s.hydrator, historyExchange: s.historyExchange}
+	s.ownerSelector = &ownerSelector{core: s.core, historyExchange: s.historyExchange}
+	s.recovery = &recovery{core: s.core, replayer: s.replayer, ownerSelector: s.ownerSelector}
+	s.expirer = &expirer{core: s.core}
+	s.pairing = &pairing{core: s.core, admission: s.admission, source: s.source, destination: s.destination, hydrator: s.hydrator, replayer: s.replayer}
+	s.config = hydration.Config{
+		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index, OnProgress: s.steps.recordStoredBatch,
+	}
 	s.registerHandlers()
 	return s
 }
@@ -112,29 +133,4 @@ func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return s.Catalog.WatchRestore(ctx, func() { notify.Send(restoreChanged) }) })
 	group.Go(func() error { return s.recoverAfterRestores(ctx, restoreChanged) })
 	return group.Wait()
-}
-
-func (s *Service) readTime() clock.Timestamp { return s.Clock.ReadInterval().Midpoint() }
-
-// isCoordinator reports whether this node does the work that concerns all moves.
-func (s *Service) isCoordinator() bool {
-	return s.Members.GetSnapshot().SelectOwner(uint64(catalog.UnconfirmedMove)) == s.Self
-}
-
-// checkMovesReplayed must precede any decision about a move.
-func (s *Service) checkMovesReplayed(ctx context.Context) error {
-	isReplaying, err := s.Registry.IsReplaying(ctx)
-	if isReplaying {
-		return fmt.Errorf("%w: the catalog of cluster %q was restored, and waits until every node and peer has answered or is removed", ErrWrongState, s.Cluster)
-	}
-	return err
-}
-
-// checkRestoreConfirmed must precede the start of a move.
-func (s *Service) checkRestoreConfirmed(ctx context.Context) error {
-	restore, err := s.Catalog.GetRestore(ctx)
-	if restore.IsUnconfirmed {
-		return fmt.Errorf("%w: the catalog of cluster %q was restored, and no move starts until its volumes are confirmed; see its status", ErrWrongState, s.Cluster)
-	}
-	return err
 }

@@ -21,9 +21,19 @@ const (
 	maxAddressCount  = 64
 )
 
+// pairing adds, follows and removes peers.
+type pairing struct {
+	*core
+	admission   *admission
+	source      *source
+	destination *destination
+	hydrator    *hydrator
+	replayer    *replayer
+}
+
 // SetPeer stores a peer. Without Addresses or BitsPerSecond it keeps the stored
 // value, and a new peer gets defaultAddresses or DefaultBitsPerSecond.
-func (s *Service) SetPeer(ctx context.Context, peer registry.Peer, defaultAddresses []string) (registry.Peer, error) {
+func (s *pairing) SetPeer(ctx context.Context, peer registry.Peer, defaultAddresses []string) (registry.Peer, error) {
 	if err := s.validatePeer(peer); err != nil {
 		return registry.Peer{}, fmt.Errorf("%w: %w", volume.ErrInvalidArgument, err)
 	}
@@ -57,7 +67,7 @@ func (s *Service) SetPeer(ctx context.Context, peer registry.Peer, defaultAddres
 	}, findOpenMove)
 }
 
-func (s *Service) validatePeer(peer registry.Peer) error {
+func (s *pairing) validatePeer(peer registry.Peer) error {
 	identity, err := peer.Credential.GetIdentity()
 	switch err = cmp.Or(id.ValidateName(peer.Name), err); {
 	case err != nil:
@@ -73,11 +83,11 @@ func (s *Service) validatePeer(peer registry.Peer) error {
 }
 
 // RemovePeer ends all access by a peer and to it. It fails while a move with that peer needs the link.
-func (s *Service) RemovePeer(ctx context.Context, name string) error {
+func (s *pairing) RemovePeer(ctx context.Context, name string) error {
 	return s.Registry.RemovePeer(ctx, name, s.Registry.RequireNoMoveStart(func() error { return s.checkNoOpenMove(ctx, name) }))
 }
 
-func (s *Service) checkNoOpenMove(ctx context.Context, peer string) error {
+func (s *pairing) checkNoOpenMove(ctx context.Context, peer string) error {
 	moves, err := s.Registry.ListMoves(ctx, false)
 	for _, move := range moves {
 		if move.Peer == peer && move.State.NeedsSource() {
@@ -88,6 +98,6 @@ func (s *Service) checkNoOpenMove(ctx context.Context, peer string) error {
 }
 
 // CheckPeer verifies that a peer answers, accepts this cluster and has a similar cluster time.
-func (s *Service) CheckPeer(ctx context.Context, name string) error {
-	return s.checkDestination(ctx, name, checkRequest{Version: protocolVersion})
+func (s *pairing) CheckPeer(ctx context.Context, name string) error {
+	return s.admission.checkDestination(ctx, name, checkRequest{Version: protocolVersion})
 }

@@ -10,15 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/pool"
-	"github.com/varve-storage/varve/internal/data/timeindex"
-	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/destage"
@@ -63,7 +59,7 @@ type candidate struct {
 }
 
 // GetAbortTimes returns the time of the last abort for each of names, or zero. It rises with each abort, whatever the clocks do.
-func (s *Service) GetAbortTimes(ctx context.Context, names []string) (map[string]clock.Timestamp, error) {
+func (s *commands) GetAbortTimes(ctx context.Context, names []string) (map[string]clock.Timestamp, error) {
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	if len(names) > maxVolumeCount {
 		return nil, fmt.Errorf("%w: a move takes 1 to %d volumes, not %d", volume.ErrInvalidArgument, maxVolumeCount, len(names))
@@ -80,7 +76,7 @@ func (s *Service) GetAbortTimes(ctx context.Context, names []string) (map[string
 }
 
 // getEarlierAbortTimes returns the times of the aborts that precede request.
-func (s *Service) getEarlierAbortTimes(ctx context.Context, request PrepareRequest) (map[string]clock.Timestamp, error) {
+func (s *commands) getEarlierAbortTimes(ctx context.Context, request PrepareRequest) (map[string]clock.Timestamp, error) {
 	if request.AbortTimes == nil {
 		return s.GetAbortTimes(ctx, request.Names)
 	}
@@ -95,7 +91,7 @@ func (s *Service) getEarlierAbortTimes(ctx context.Context, request PrepareReque
 // Prepare starts the warm-up, and returns one move for each distinct name, sorted by name.
 // It fences nobody. A volume that is moving or has moved to the peer yields that move.
 // If any volume cannot move, Prepare changes nothing.
-func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]registry.Move, error) {
+func (s *commands) Prepare(ctx context.Context, request PrepareRequest) ([]registry.Move, error) {
 	names := slices.Compact(slices.Sorted(slices.Values(request.Names)))
 	if len(names) == 0 || len(names) > maxVolumeCount || request.WarmTime < 0 || request.WarmTime > maxWarmTime {
 		return nil, fmt.Errorf("%w: a move takes 1 to %d volumes and a warm-up of at most %s, not %d and %s",
@@ -144,7 +140,7 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	return mapConcurrently(candidates, func(c candidate) (registry.Move, error) { return s.startWarming(ctx, c, request.WarmTime) })
 }
 
-func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name, peer string) (candidate, error) {
+func (s *commands) findCandidate(ctx context.Context, open []registry.Move, name, peer string) (candidate, error) {
 	record, err := s.Catalog.GetVolumeByName(ctx, name)
 	if err != nil {
 		return candidate{}, err
@@ -203,7 +199,7 @@ func findLastOutgoingMove(moves []registry.Move, name string) (last registry.Mov
 }
 
 // checkCandidates also limits the estimates, which ignore deduplication, to the size of the pool.
-func (s *Service) checkCandidates(ctx context.Context, request PrepareRequest, candidates []candidate) error {
+func (s *commands) checkCandidates(ctx context.Context, request PrepareRequest, candidates []candidate) error {
 	if err := assignKubernetesClaims(request, candidates); err != nil {
 		return err
 	}
@@ -222,10 +218,10 @@ func (s *Service) checkCandidates(ctx context.Context, request PrepareRequest, c
 	if request.SkipSpaceCheck {
 		check.StoredBytes = 0
 	}
-	return s.checkDestination(ctx, request.Peer, check)
+	return s.admission.checkDestination(ctx, request.Peer, check)
 }
 
-func (s *Service) startWarming(ctx context.Context, c candidate, warmTime time.Duration) (move registry.Move, err error) {
+func (s *commands) startWarming(ctx context.Context, c candidate, warmTime time.Duration) (move registry.Move, err error) {
 	if c.move.State == "" {
 		if err := s.createMove(ctx, c); err != nil {
 			return move, err
@@ -236,13 +232,13 @@ func (s *Service) startWarming(ctx context.Context, c candidate, warmTime time.D
 		return requireState(move, registry.Warming)
 	})
 	if err == nil && move.State == registry.Warming {
-		_, err = callPeer[outcome](ctx, s, move.Peer, prepareMethod, move.Proposal)
+		_, err = callPeer[outcome](ctx, s.core, move.Peer, prepareMethod, move.Proposal)
 	}
 	return move, err
 }
 
 // createMove pins the volume's root and its heat map, and stores the move.
-func (s *Service) createMove(ctx context.Context, c candidate) (err error) {
+func (s *commands) createMove(ctx context.Context, c candidate) (err error) {
 	move := c.move
 	if move.PeerIdentity, err = s.Registry.GetPeerIdentity(ctx, move.Peer); err != nil {
 		return err
@@ -271,7 +267,7 @@ func (s *Service) createMove(ctx context.Context, c candidate) (err error) {
 }
 
 // requireNoLaterAbort fails a transaction if the volume of c was aborted during this attempt, or since the first attempt of its request.
-func (s *Service) requireNoLaterAbort(ctx context.Context, c candidate) catalog.Option {
+func (s *commands) requireNoLaterAbort(ctx context.Context, c candidate) catalog.Option {
 	return func(tx *catalog.Transaction) error {
 		var abortTime clock.Timestamp
 		err := s.Registry.ReadAbortTime(c.move.Name, &abortTime)(tx)
@@ -285,43 +281,4 @@ func (s *Service) requireNoLaterAbort(ctx context.Context, c candidate) catalog.
 
 func newSourcePin(move registry.Move, pinID id.Pin, root block.Hash) catalog.Pin {
 	return catalog.Pin{ID: pinID, Root: root, Volume: move.Volume, Imports: move.Imports, Purpose: catalog.PinMove, Move: move.ID}
-}
-
-func (s *Service) openIndex(ctx context.Context, root block.Hash, imports []id.Move, options pool.GetOptions) (*timeindex.Index, error) {
-	return s.Index.WithGetOptions(options).Open(ctx, timeindex.CombineBlocks(s.Gateway.OpenReader(imports, gateway.PriorityDemand), s.Pool), root)
-}
-
-// requireState returns registry.ErrUnchanged unless move has one of the expected states.
-func requireState(move *registry.Move, expected ...registry.State) error {
-	if !slices.Contains(expected, move.State) {
-		return registry.ErrUnchanged
-	}
-	return nil
-}
-
-func ignoreUnchanged(err error) error {
-	if errors.Is(err, registry.ErrUnchanged) {
-		return nil
-	}
-	return err
-}
-
-// mapConcurrently converts all items, whether or not some fail, and joins the errors in order.
-func mapConcurrently[Item, Result any](items []Item, convert func(Item) (Result, error)) ([]Result, error) {
-	results, errs := make([]Result, len(items)), make([]error, len(items))
-	var group errgroup.Group
-	group.SetLimit(commandConcurrency)
-	for index, item := range items {
-		group.Go(func() error {
-			results[index], errs[index] = convert(item)
-			return nil
-		})
-	}
-	return results, errors.Join(group.Wait(), errors.Join(errs...))
-}
-
-// runConcurrently is mapConcurrently for an operation without a result.
-func runConcurrently[Item any](items []Item, operation func(Item) error) error {
-	_, err := mapConcurrently(items, func(item Item) (struct{}, error) { return struct{}{}, operation(item) })
-	return err
 }

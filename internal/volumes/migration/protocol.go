@@ -123,7 +123,7 @@ func requireReplayedMoves[Request, Response any](
 }
 
 // callPeer returns ErrPeerUnavailable, with an unknown outcome, if no node of peer answers.
-func callPeer[Response, Request any](ctx context.Context, s *Service, peer string, method transport.Method, request Request) (response Response, err error) {
+func callPeer[Response, Request any](ctx context.Context, s *core, peer string, method transport.Method, request Request) (response Response, err error) {
 	deadline, hasRelay := time.Now().Add(peerTimeout), s.Link.HasRelay(peer)
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		response, err = link.Call[Response](ctx, s.Link, link.Route{Peer: peer}, method, request)
@@ -139,20 +139,4 @@ func callPeer[Response, Request any](ctx context.Context, s *Service, peer strin
 		return err
 	})
 	return response, err
-}
-
-// getPeerMove returns a move that peer takes part in. Any other move is unknown to it.
-func (s *Service) getPeerMove(ctx context.Context, peer string, moveID id.Move, direction registry.Direction) (registry.Move, error) {
-	move, err := s.Registry.GetMove(ctx, moveID)
-	if err == nil {
-		err = checkParty(move, peer, direction)
-	}
-	return move, err
-}
-
-func checkParty(move registry.Move, peer string, direction registry.Direction) error {
-	if move.Peer != peer || move.Direction != direction {
-		return fmt.Errorf("%w %s", registry.ErrUnknownMove, move.ID)
-	}
-	return nil
 }

@@ -9,23 +9,25 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/cluster/membership"
-	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/migration/ownership"
+	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
-const (
-	minRecoveryDelay, maxRecoveryDelay = 100 * time.Millisecond, 2 * time.Second
-	// maxListedNameCount bounds the volumes or nodes that the status names.
-	maxListedNameCount = 20
-)
+const minRecoveryDelay, maxRecoveryDelay = 100 * time.Millisecond, 2 * time.Second
+
+// recovery takes a restored catalog through its stages.
+type recovery struct {
+	*core
+	replayer      *replayer
+	ownerSelector *ownerSelector
+}
 
 // recoverAfterRestores brings a restored catalog into agreement with the handover records and the other clusters,
 // until ctx ends. The first stage replays the lost moves. The second selects the owner of each volume.
-func (s *Service) recoverAfterRestores(ctx context.Context, restoreChanged <-chan struct{}) error {
+func (s *recovery) recoverAfterRestores(ctx context.Context, restoreChanged <-chan struct{}) error {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for delay := minRecoveryDelay; ; {
 		restore, err := s.Catalog.GetRestore(ctx)
@@ -49,7 +51,7 @@ func (s *Service) recoverAfterRestores(ctx context.Context, restoreChanged <-cha
 	}
 }
 
-func (s *Service) runRecoveryStage(ctx context.Context, restore catalog.Restore) error {
+func (s *recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore) error {
 	peers, err := s.Registry.ListPeers(ctx)
 	var names []string
 	for _, peer := range peers {
@@ -58,14 +60,14 @@ func (s *Service) runRecoveryStage(ctx context.Context, restore catalog.Restore)
 	switch {
 	case err != nil:
 	case restore.IsReplaying():
-		err = s.replayMoves(ctx, restore, "")
+		err = s.replayer.replayMoves(ctx, restore, "")
 		restore.HasReplayedMoves, restore.ReplayedPeers = true, names
 	case slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(restore.ReplayedPeers, name) }):
 		restore.HasReplayedMoves = false // No move has started since, so the replay ends none that is running.
 	default:
-		err = s.selectOwners(ctx, restore)
+		err = s.ownerSelector.selectOwners(ctx, restore)
 		if err == nil {
-			err = s.checkAllVolumesConfirmed(ctx)
+			err = s.ownerSelector.checkAllVolumesConfirmed(ctx)
 		}
 		restore.IsUnconfirmed, restore.HasUnknownPeers = false, false
 	}
@@ -75,93 +77,50 @@ func (s *Service) runRecoveryStage(ctx context.Context, restore catalog.Restore)
 	return err
 }
 
-func (s *Service) checkAllVolumesConfirmed(ctx context.Context) error {
-	unconfirmed, err := s.listUnconfirmedVolumes(ctx)
-	if len(unconfirmed) > 0 {
-		return fmt.Errorf("%w: nothing proves the owner of %d volumes, including %q", ErrWrongState, len(unconfirmed), unconfirmed[0].GetClaimedName())
+// ClaimVolumes makes this cluster the owner of the unconfirmed volumes in names, or of all if names is empty.
+// It refuses a volume that is known to have another owner, or omits it from all. It returns the names that it has confirmed.
+func (s *recovery) ClaimVolumes(ctx context.Context, names []string) (claimedNames []string, _ error) {
+	restore, restoreErr := s.Catalog.GetRestore(ctx)
+	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
+	if err := errors.Join(restoreErr, volumesErr); err != nil {
+		return nil, err
 	}
-	return err
-}
-
-// RecoveryStatus describes the recovery from the latest restore of the catalog.
-type RecoveryStatus struct {
-	// Description says what restored volumes wait for, or else which ones the restore has lost. It is empty if there are none.
-	Description string
-	// IsProblem means that volumes wait for nothing but this cluster's own nodes.
-	IsProblem bool
-}
-
-// GetRecoveryStatus reads only this cluster's catalog.
-func (s *Service) GetRecoveryStatus(ctx context.Context) (status RecoveryStatus, _ error) {
-	restore, err := s.Catalog.GetRestore(ctx)
-	if err != nil || restore.Time == 0 {
-		return status, err
+	hasName := func(record catalog.Volume, name string) bool {
+		return record.Name == name || record.ClaimedName == name
 	}
-	if !restore.IsUnconfirmed {
-		status.Description, err = s.describeLostArrivals(ctx, restore)
-		return status, err
-	}
-	peers, peersErr := s.Registry.ListPeers(ctx)
-	missingPeers, missingErr := s.Registry.ListMissingPeers(ctx, peers)
-	unconfirmed, volumesErr := s.listUnconfirmedVolumes(ctx)
-	status.IsProblem = len(peers)+len(missingPeers) == 0 && (restore.IsReplaying() || !restore.HasUnknownPeers && len(restore.UnpairedPeers) == 0)
-	status.Description = "restored volumes do not attach, and no garbage is collected, until " + s.describeWait(ctx, restore, missingPeers)
-	if len(unconfirmed) > 0 {
-		var names []string
-		for _, record := range unconfirmed[:min(len(unconfirmed), maxListedNameCount)] {
-			names = append(names, record.GetClaimedName())
-		}
-		status.Description += fmt.Sprintf("; %d volumes are unconfirmed, including %q; `varve cluster claim` confirms those that you know to be in no other cluster", len(unconfirmed), names)
-	}
-	losses, lossesErr := s.describeLostArrivals(ctx, restore)
-	if losses != "" {
-		status.Description += "; " + losses
-	}
-	return status, errors.Join(peersErr, missingErr, volumesErr, lossesErr)
-}
-
-func (s *Service) describeWait(ctx context.Context, restore catalog.Restore, missingPeers []string) string {
-	const unpairHint = ", and `varve cluster unpair` for one that is gone"
-	var downNodes []id.Node
-	for _, node := range s.Members.GetSnapshot().ListNodes() {
-		if !node.Up && node.State != membership.Destroyed && len(downNodes) < maxListedNameCount {
-			downNodes = append(downNodes, node.Name)
+	for _, name := range names {
+		if !slices.ContainsFunc(volumes, func(record catalog.Volume) bool { return hasName(record, name) }) {
+			return nil, fmt.Errorf("volume %q %w; see `varve volume list`", name, volume.ErrNotFound)
 		}
 	}
-	switch {
-	case !restore.IsReplaying() && restore.HasUnknownPeers:
-		return "they are claimed, because a backup below cluster version 3 cannot prove their owner"
-	case !restore.IsReplaying():
-		return "every paired cluster has said which volumes it owns, and each volume with an undecided move to an unpaired cluster is claimed"
-	case len(downNodes) > 0:
-		return fmt.Sprintf("the nodes %q have given their records of moves; start each, or run `varve node remove NODE --destroyed` if its disk is lost", downNodes)
-	case len(missingPeers) > 0:
-		return fmt.Sprintf("the clusters %q, which were paired after the backup, have answered; run `varve cluster pair` for each", missingPeers) + unpairHint
+	selected := slices.DeleteFunc(volumes, func(record catalog.Volume) bool {
+		return record.Leaving != catalog.UnconfirmedMove || len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return hasName(record, name) })
+	})
+	if restore.IsReplaying() {
+		_ = s.Handovers.FetchFromAllNodes(ctx) // The claim replaces the records of the nodes that do not answer.
 	}
-	if names := s.ListNodesWithUnreadableDisks(ctx); len(names) > 0 {
-		return fmt.Sprintf("every paired cluster has answered, and no missing or unreadable disk may have blocks of a volume that arrived after the backup; "+
-			"the nodes %q have such a disk: restart each with it; only if it is lost, replace it, "+
-			"remove its --extra-disk, or stop the node and run `varve node remove NODE --destroyed`", names)
+	decisions, _, err := s.ownerSelector.decideOwners(ctx, selected)
+	if err != nil {
+		return nil, err
 	}
-	return "every node and every paired cluster has answered, which needs release 0.3.0 there, and the volumes that arrived after the backup are checked; " +
-		"see `varve cluster peers`" + unpairHint
-}
-
-// describeLostArrivals returns "" from the first backup after restore.
-func (s *Service) describeLostArrivals(ctx context.Context, restore catalog.Restore) (string, error) {
-	if backupTimes, err := s.Catalog.GetBackupTimes(ctx); err != nil || backupTimes.Latest > restore.Time {
-		return "", err
-	}
-	moves, err := s.Registry.ListMoves(ctx, true)
-	var names []string
-	for _, move := range moves {
-		if move.Direction == registry.Incoming && move.RestoreTime == restore.Time && move.Reason == reasonLostArrival {
-			names = append(names, move.Name)
+	var owners []ownership.Decision
+	for _, decided := range decisions {
+		if decided.Verdict == ownership.VerdictOwn || decided.Verdict == ownership.VerdictUnproved {
+			decided.Epoch = decided.HighestEpoch + 1
+			owners, claimedNames = append(owners, decided), append(claimedNames, decided.Volume.GetClaimedName())
 		}
 	}
-	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) == 0 {
-		return "", err
+	for _, decided := range decisions {
+		if name := decided.Volume.GetClaimedName(); len(names) > 0 && !slices.Contains(claimedNames, name) {
+			return nil, fmt.Errorf("%w: volume %q has moved to cluster %q since the backup; this copy is removed or renamed once every node and peer has answered or is removed",
+				ErrWrongState, name, decided.Successors[0])
+		}
 	}
-	return fmt.Sprintf("the catalog restore could not recover %d volumes that arrived after its backup, or some of their blocks or snapshots, including %q; "+
-		"the next backup ends this warning", len(names), names[:min(len(names), maxListedNameCount)]), nil
+	if err := s.ownerSelector.confirmOwners(ctx, restore, owners); err != nil {
+		return nil, err
+	}
+	if restore.IsUnconfirmed && !restore.IsReplaying() && s.ownerSelector.checkAllVolumesConfirmed(ctx) == nil {
+		_ = s.runRecoveryStage(ctx, restore) // It only spares the caller the wait for the coordinator.
+	}
+	return claimedNames, nil
 }

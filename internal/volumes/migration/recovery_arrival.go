@@ -14,7 +14,7 @@ const reasonLostArrival = "a catalog restore could not recover all of the volume
 
 // replayArrival imports the root of an incoming move again, as an unconfirmed volume. If the source still retains
 // its blocks, a new hydration pulls those that this cluster lacks. Otherwise it checks that this cluster has them.
-func (s *Service) replayArrival(ctx context.Context, restore catalog.Restore, lost lostMove, check blockCheck) error {
+func (s *replayer) replayArrival(ctx context.Context, restore catalog.Restore, lost lostMove, check blockCheck) error {
 	if lost.Stage < handover.StageImported {
 		return s.closeUnimportedMove(ctx, restore, lost)
 	}
@@ -23,7 +23,7 @@ func (s *Service) replayArrival(ctx context.Context, restore catalog.Restore, lo
 		return err
 	}
 	move := &lost.Move
-	created, err := s.createIncomingMove(ctx, move.Peer, move.PeerIdentity, move.Proposal, catalog.RequireRestore(restore))
+	created, err := s.destination.createIncomingMove(ctx, move.Peer, move.PeerIdentity, move.Proposal, catalog.RequireRestore(restore))
 	if err := cmp.Or(err, requireState(&created, registry.Warming)); err != nil {
 		return err
 	}
@@ -53,9 +53,9 @@ func (s *Service) replayArrival(ctx context.Context, restore catalog.Restore, lo
 	return s.importUnconfirmedVolume(ctx, restore, lost, manifest)
 }
 
-func (s *Service) importUnconfirmedVolume(ctx context.Context, restore catalog.Restore, lost lostMove, manifest *registry.Manifest) error {
+func (s *replayer) importUnconfirmedVolume(ctx context.Context, restore catalog.Restore, lost lostMove, manifest *registry.Manifest) error {
 	move := lost.Move
-	record := s.newImportedVolume(move, manifest.Volume)
+	record := s.destination.newImportedVolume(move, manifest.Volume)
 	record.Name, record.ClaimedName = formatRecoveredName(move.Name, id.Move(move.Volume)), move.Name
 	record.Leaving, record.Epoch = catalog.UnconfirmedMove, restore.GetEpoch()
 	record.MarkLostWrites(restore.Time)
@@ -64,7 +64,7 @@ func (s *Service) importUnconfirmedVolume(ctx context.Context, restore catalog.R
 		return err
 	}
 	// No garbage is collected yet. The selection of the owner may remove the volume before a hydration retains it.
-	if err := s.retainRootsForBackups(ctx, move, catalog.RequireRestore(restore)); err != nil {
+	if err := s.hydrator.retainRootsForBackups(ctx, move, catalog.RequireRestore(restore)); err != nil {
 		return err
 	}
 	steps := []catalog.Option{s.Registry.SetManifest(move.ID, manifest)}

@@ -29,7 +29,7 @@ type blockCheck struct {
 	straysErr error
 }
 
-func (s *Service) newBlockCheck(ctx context.Context) blockCheck {
+func (s *replayer) newBlockCheck(ctx context.Context) blockCheck {
 	ctx, cancel := context.WithTimeout(ctx, strayCheckTimeout)
 	defer cancel()
 	check := blockCheck{pool: s.Pool, index: s.Index}

@@ -13,7 +13,7 @@ import (
 )
 
 // replayDeparture brings an outgoing move to its recorded stage. isWaiting has the moves that are not replayed yet.
-func (s *Service) replayDeparture(ctx context.Context, restore catalog.Restore, lost lostMove, isWaiting map[id.Move]bool) error {
+func (s *replayer) replayDeparture(ctx context.Context, restore catalog.Restore, lost lostMove, isWaiting map[id.Move]bool) error {
 	if lost.Stage < handover.StageImported {
 		return s.closeUnimportedMove(ctx, restore, lost)
 	}

@@ -43,8 +43,15 @@ type manifestPageRequest struct {
 	Index uint
 }
 
+// historyExchange gives a restored cluster and its peers the records of their moves with each other.
+type historyExchange struct {
+	*core
+	source      *source
+	destination *destination
+}
+
 // listRecords returns the moves in the catalog. With includesNodes, a higher stage that this node has recorded replaces the catalog's.
-func (s *Service) listRecords(ctx context.Context, includesNodes bool) (records map[id.Move]handover.Record, err error) {
+func (s *historyExchange) listRecords(ctx context.Context, includesNodes bool) (records map[id.Move]handover.Record, err error) {
 	var recorded []handover.Record
 	if includesNodes {
 		recorded, err = s.Handovers.ListRecords(ctx)
@@ -62,9 +69,9 @@ func (s *Service) listRecords(ctx context.Context, includesNodes bool) (records 
 	return records, errors.Join(err, movesErr)
 }
 
-func (s *Service) fetchHistory(ctx context.Context, peer string, restoreTime clock.Timestamp) (joined history, _ error) {
+func (s *historyExchange) fetchHistory(ctx context.Context, peer string, restoreTime clock.Timestamp) (joined history, _ error) {
 	for request := (historyRequest{RestoreTime: restoreTime}); ; {
-		page, err := callPeer[history](ctx, s, peer, historyMethod, request)
+		page, err := callPeer[history](ctx, s.core, peer, historyMethod, request)
 		if errors.Is(err, transport.ErrUnknownMethod) {
 			return history{}, fmt.Errorf("%w: cluster %q runs an earlier release, and must be upgraded", ErrPeerUnavailable, peer)
 		}
@@ -76,7 +83,7 @@ func (s *Service) fetchHistory(ctx context.Context, peer string, restoreTime clo
 }
 
 // handleHistory first makes the messages that peer sent before its restore ineffective.
-func (s *Service) handleHistory(ctx context.Context, peer string, request historyRequest) (page history, err error) {
+func (s *historyExchange) handleHistory(ctx context.Context, peer string, request historyRequest) (page history, err error) {
 	if page.IsReplaying, err = s.Registry.IsReplaying(ctx); page.IsReplaying {
 		err = s.Handovers.FetchFromAllNodes(ctx)
 	}
@@ -88,7 +95,7 @@ func (s *Service) handleHistory(ctx context.Context, peer string, request histor
 		err := s.markRestored(ctx, move, request.RestoreTime)
 		// A replaying cluster has restarted too, and may yet learn that it has imported the move.
 		if err == nil && move.Direction == registry.Incoming && !move.State.IsImported() && !page.IsReplaying {
-			_, err = s.refuseMove(ctx, peer, move.ID, reasonRestored)
+			_, err = s.destination.refuseMove(ctx, peer, move.ID, reasonRestored)
 		}
 		return err
 	}); err != nil {
@@ -100,38 +107,24 @@ func (s *Service) handleHistory(ctx context.Context, peer string, request histor
 	return page, err
 }
 
-func (s *Service) markRestored(ctx context.Context, move registry.Move, restoreTime clock.Timestamp) error {
-	if move.RestoreTime == restoreTime {
-		return nil
-	}
-	_, err := s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error {
-		if move.State == "" {
-			return registry.ErrUnchanged
-		}
-		move.RestoreTime = restoreTime
-		return nil
-	})
-	return err
-}
-
 // fetchManifest returns nil if the peer of move has no manifest of it.
-func (s *Service) fetchManifest(ctx context.Context, move registry.Move) (*registry.Manifest, error) {
-	manifest, err := callPeer[*registry.Manifest](ctx, s, move.Peer, manifestMethod, move.ID)
+func (s *historyExchange) fetchManifest(ctx context.Context, move registry.Move) (*registry.Manifest, error) {
+	manifest, err := callPeer[*registry.Manifest](ctx, s.core, move.Peer, manifestMethod, move.ID)
 	if err != nil {
 		return nil, err
 	}
 	return manifest.JoinPages(func(index int) ([]catalog.Snapshot, error) {
-		return callPeer[[]catalog.Snapshot](ctx, s, move.Peer, manifestPageMethod, manifestPageRequest{Move: move.ID, Index: uint(index)})
+		return callPeer[[]catalog.Snapshot](ctx, s.core, move.Peer, manifestPageMethod, manifestPageRequest{Move: move.ID, Index: uint(index)})
 	})
 }
 
-func (s *Service) handleManifest(ctx context.Context, peer string, moveID id.Move) (*registry.Manifest, error) {
+func (s *historyExchange) handleManifest(ctx context.Context, peer string, moveID id.Move) (*registry.Manifest, error) {
 	manifest, err := s.loadPeerManifest(ctx, peer, moveID)
 	head, _ := manifest.SplitPages()
 	return head, err
 }
 
-func (s *Service) handleManifestPage(ctx context.Context, peer string, request manifestPageRequest) ([]catalog.Snapshot, error) {
+func (s *historyExchange) handleManifestPage(ctx context.Context, peer string, request manifestPageRequest) ([]catalog.Snapshot, error) {
 	manifest, err := s.loadPeerManifest(ctx, peer, request.Move)
 	if _, pages := manifest.SplitPages(); request.Index < uint(len(pages)) {
 		return pages[request.Index], err
@@ -140,7 +133,7 @@ func (s *Service) handleManifestPage(ctx context.Context, peer string, request m
 }
 
 // loadPeerManifest returns nil for a move that peer takes no part in.
-func (s *Service) loadPeerManifest(ctx context.Context, peer string, moveID id.Move) (*registry.Manifest, error) {
+func (s *historyExchange) loadPeerManifest(ctx context.Context, peer string, moveID id.Move) (*registry.Manifest, error) {
 	isReplaying, err := s.Registry.IsReplaying(ctx)
 	if isReplaying {
 		err = s.Handovers.FetchFromAllNodes(ctx)
@@ -157,5 +150,5 @@ func (s *Service) loadPeerManifest(ctx context.Context, peer string, moveID id.M
 	} else if err != nil {
 		return nil, err
 	}
-	return s.loadManifest(ctx, move)
+	return s.source.loadManifest(ctx, move)
 }

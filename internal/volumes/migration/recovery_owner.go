@@ -12,7 +12,6 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/migration/ownership"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
-	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
 // lineagesPerRequest keeps the findings within transport.MaxMessageSize.
@@ -31,16 +30,22 @@ type searchResult struct {
 	SilentClusters []string
 }
 
-func (s *Service) handleSearch(ctx context.Context, _ string, request searchRequest) (searchResult, error) {
+// ownerSelector collects the evidence on unconfirmed volumes, and applies the decisions of package ownership.
+type ownerSelector struct {
+	*core
+	historyExchange *historyExchange
+}
+
+func (s *ownerSelector) handleSearch(ctx context.Context, _ string, request searchRequest) (searchResult, error) {
 	return s.searchClusters(ctx, request)
 }
 
 // searchClusters returns the evidence of this cluster and of all that it reaches outside request.Asked.
-func (s *Service) searchClusters(ctx context.Context, request searchRequest) (result searchResult, _ error) {
+func (s *ownerSelector) searchClusters(ctx context.Context, request searchRequest) (result searchResult, _ error) {
 	restore, restoreErr := s.Catalog.GetRestore(ctx)
 	// A volume that leaves in between is in the moves.
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
-	records, recordsErr := s.listRecords(ctx, restore.IsReplaying())
+	records, recordsErr := s.historyExchange.listRecords(ctx, restore.IsReplaying())
 	peers, peersErr := s.Registry.ListPeers(ctx)
 	if err := errors.Join(restoreErr, volumesErr, recordsErr, peersErr); err != nil {
 		return result, err
@@ -55,7 +60,7 @@ func (s *Service) searchClusters(ctx context.Context, request searchRequest) (re
 	isFirst := len(request.Asked) == 0
 	request.Asked = slices.Concat(request.Asked, targets, []string{s.Cluster})
 	answers, _ := mapConcurrently(targets, func(peer string) (searchResult, error) {
-		answer, err := callPeer[searchResult](ctx, s, peer, searchMethod, request)
+		answer, err := callPeer[searchResult](ctx, s.core, peer, searchMethod, request)
 		if err != nil && (isFirst || !errors.Is(err, registry.ErrNotPaired)) {
 			answer = searchResult{SilentClusters: []string{peer}}
 		}
@@ -71,13 +76,13 @@ func (s *Service) searchClusters(ctx context.Context, request searchRequest) (re
 	return result, nil
 }
 
-func (s *Service) listUnconfirmedVolumes(ctx context.Context) ([]catalog.Volume, error) {
+func (s *ownerSelector) listUnconfirmedVolumes(ctx context.Context) ([]catalog.Volume, error) {
 	volumes, err := s.Catalog.ListVolumes(ctx)
 	return slices.DeleteFunc(volumes, func(record catalog.Volume) bool { return record.Leaving != catalog.UnconfirmedMove }), err
 }
 
 // decideOwners returns a decision for each of unconfirmed, and the clusters that have not answered.
-func (s *Service) decideOwners(ctx context.Context, unconfirmed []catalog.Volume) (decisions []ownership.Decision, silentClusters []string, _ error) {
+func (s *ownerSelector) decideOwners(ctx context.Context, unconfirmed []catalog.Volume) (decisions []ownership.Decision, silentClusters []string, _ error) {
 	for batch := range slices.Chunk(unconfirmed, lineagesPerRequest) {
 		var request searchRequest
 		for _, record := range batch {
@@ -96,7 +101,7 @@ func (s *Service) decideOwners(ctx context.Context, unconfirmed []catalog.Volume
 }
 
 // selectOwners confirms, renames or removes the unconfirmed volumes for which it finds proof.
-func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) error {
+func (s *ownerSelector) selectOwners(ctx context.Context, restore catalog.Restore) error {
 	unconfirmed, volumesErr := s.listUnconfirmedVolumes(ctx)
 	peers, peersErr := s.Registry.ListPeers(ctx)
 	decisions, silentClusters, err := s.decideOwners(ctx, unconfirmed)
@@ -135,56 +140,8 @@ func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) err
 		s.confirmOwners(ctx, restore, owners))
 }
 
-// ClaimVolumes makes this cluster the owner of the unconfirmed volumes in names, or of all if names is empty.
-// It refuses a volume that is known to have another owner, or omits it from all. It returns the names that it has confirmed.
-func (s *Service) ClaimVolumes(ctx context.Context, names []string) (claimedNames []string, _ error) {
-	restore, restoreErr := s.Catalog.GetRestore(ctx)
-	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
-	if err := errors.Join(restoreErr, volumesErr); err != nil {
-		return nil, err
-	}
-	hasName := func(record catalog.Volume, name string) bool {
-		return record.Name == name || record.ClaimedName == name
-	}
-	for _, name := range names {
-		if !slices.ContainsFunc(volumes, func(record catalog.Volume) bool { return hasName(record, name) }) {
-			return nil, fmt.Errorf("volume %q %w; see `varve volume list`", name, volume.ErrNotFound)
-		}
-	}
-	selected := slices.DeleteFunc(volumes, func(record catalog.Volume) bool {
-		return record.Leaving != catalog.UnconfirmedMove || len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return hasName(record, name) })
-	})
-	if restore.IsReplaying() {
-		_ = s.Handovers.FetchFromAllNodes(ctx) // The claim replaces the records of the nodes that do not answer.
-	}
-	decisions, _, err := s.decideOwners(ctx, selected)
-	if err != nil {
-		return nil, err
-	}
-	var owners []ownership.Decision
-	for _, decided := range decisions {
-		if decided.Verdict == ownership.VerdictOwn || decided.Verdict == ownership.VerdictUnproved {
-			decided.Epoch = decided.HighestEpoch + 1
-			owners, claimedNames = append(owners, decided), append(claimedNames, decided.Volume.GetClaimedName())
-		}
-	}
-	for _, decided := range decisions {
-		if name := decided.Volume.GetClaimedName(); len(names) > 0 && !slices.Contains(claimedNames, name) {
-			return nil, fmt.Errorf("%w: volume %q has moved to cluster %q since the backup; this copy is removed or renamed once every node and peer has answered or is removed",
-				ErrWrongState, name, decided.Successors[0])
-		}
-	}
-	if err := s.confirmOwners(ctx, restore, owners); err != nil {
-		return nil, err
-	}
-	if restore.IsUnconfirmed && !restore.IsReplaying() && s.checkAllVolumesConfirmed(ctx) == nil {
-		_ = s.runRecoveryStage(ctx, restore) // It only spares the caller the wait for the coordinator.
-	}
-	return claimedNames, nil
-}
-
 // confirmOwners gives each volume its ClaimedName, unless another has that. Of two that claim one name, the newer gets it.
-func (s *Service) confirmOwners(ctx context.Context, restore catalog.Restore, owners []ownership.Decision) error {
+func (s *ownerSelector) confirmOwners(ctx context.Context, restore catalog.Restore, owners []ownership.Decision) error {
 	byName := map[string][]ownership.Decision{}
 	for _, decided := range owners {
 		name := decided.Volume.GetClaimedName()
@@ -201,7 +158,7 @@ func (s *Service) confirmOwners(ctx context.Context, restore catalog.Restore, ow
 	})
 }
 
-func (s *Service) confirmOwner(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
+func (s *ownerSelector) confirmOwner(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
 	record := decided.Volume
 	name := record.GetClaimedName()
 	if record.ClaimedName != "" {
@@ -222,7 +179,7 @@ func (s *Service) confirmOwner(ctx context.Context, restore catalog.Restore, dec
 	})
 }
 
-func (s *Service) renameVolumeInDoubt(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
+func (s *ownerSelector) renameVolumeInDoubt(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
 	name := decided.Volume.GetClaimedName()
 	s.Logger.Warn("renaming a restored volume that may have another owner", "volume", name, "clusters", decided.Successors)
 	fenced, err := s.Volumes.Fence(ctx, decided.Volume, func(current *catalog.Volume) error { return checkUnconfirmed(*current) })
@@ -235,7 +192,7 @@ func (s *Service) renameVolumeInDoubt(ctx context.Context, restore catalog.Resto
 	})
 }
 
-func (s *Service) confirmVolume(ctx context.Context, restore catalog.Restore, record catalog.Volume, edit func(*catalog.Volume)) error {
+func (s *ownerSelector) confirmVolume(ctx context.Context, restore catalog.Restore, record catalog.Volume, edit func(*catalog.Volume)) error {
 	_, err := s.Catalog.UpdateVolume(ctx, record, func(current *catalog.Volume) error {
 		if current.Leaving != catalog.UnconfirmedMove { // A claim and the selection of owners can run at once.
 			return registry.ErrUnchanged
@@ -249,7 +206,7 @@ func (s *Service) confirmVolume(ctx context.Context, restore catalog.Restore, re
 	return ignoreUnchanged(err)
 }
 
-func (s *Service) removeReplacedVolume(ctx context.Context, decided ownership.Decision) error {
+func (s *ownerSelector) removeReplacedVolume(ctx context.Context, decided ownership.Decision) error {
 	record := decided.Volume
 	s.Logger.Warn("removing a restored copy of a volume that has moved", "volume", record.GetClaimedName(), "cluster", decided.Successors[0])
 	if err := s.removeSnapshots(ctx, record.ID, catalog.RequireVolume(record, checkUnconfirmed)); err != nil {
@@ -263,4 +220,12 @@ func checkUnconfirmed(record catalog.Volume) error {
 		return fmt.Errorf("volume %q is already confirmed: %w", record.Name, catalog.ErrConflict)
 	}
 	return nil
+}
+
+func (s *ownerSelector) checkAllVolumesConfirmed(ctx context.Context) error {
+	unconfirmed, err := s.listUnconfirmedVolumes(ctx)
+	if len(unconfirmed) > 0 {
+		return fmt.Errorf("%w: nothing proves the owner of %d volumes, including %q", ErrWrongState, len(unconfirmed), unconfirmed[0].GetClaimedName())
+	}
+	return err
 }

@@ -29,9 +29,18 @@ type lostMove struct {
 	isPeerGone bool
 }
 
+// replayer gives a restored catalog the moves that it has lost.
+type replayer struct {
+	*core
+	source          *source
+	destination     *destination
+	hydrator        *hydrator
+	historyExchange *historyExchange
+}
+
 // replayMoves gives the catalog the moves that it has lost, from the handover records of its nodes and of the peers that answer.
 // It fails unless all have answered or, if onlyPeer is set, unless the moves with that peer are replayed.
-func (s *Service) replayMoves(ctx context.Context, restore catalog.Restore, onlyPeer string) error {
+func (s *replayer) replayMoves(ctx context.Context, restore catalog.Restore, onlyPeer string) error {
 	if err := errors.Join(s.markOpenMoves(ctx, restore), s.Handovers.FetchFromAllNodes(ctx)); err != nil {
 		return err
 	}
@@ -60,7 +69,7 @@ func (s *Service) replayMoves(ctx context.Context, restore catalog.Restore, only
 }
 
 // markOpenMoves sets the RestoreTime of the moves that are open in the backup.
-func (s *Service) markOpenMoves(ctx context.Context, restore catalog.Restore) error {
+func (s *replayer) markOpenMoves(ctx context.Context, restore catalog.Restore) error {
 	open, err := s.Registry.ListMoves(ctx, false)
 	return errors.Join(err, runConcurrently(open, func(move registry.Move) error {
 		if err := s.markRestored(ctx, move, cmp.Or(move.RestoreTime, restore.Time)); err != nil || move.State != registry.Hydrating {
@@ -69,17 +78,17 @@ func (s *Service) markOpenMoves(ctx context.Context, restore catalog.Restore) er
 		// A backup of version.Cluster1 copies the pins after the move, and lacks them if it was released in between.
 		_, err := mapConcurrently(move.Pins, func(pinID id.Pin) (catalog.Pin, error) { return s.Catalog.GetPin(ctx, pinID) })
 		if errors.Is(err, catalog.ErrNotFound) {
-			_, err = s.startRelease(ctx, move.ID)
+			_, err = s.source.startRelease(ctx, move.ID)
 		}
 		return err
 	}))
 }
 
 // listLostMoves returns the moves that can be replayed, and the set of those that wait for their peer. The error names those peers.
-func (s *Service) listLostMoves(ctx context.Context, restore catalog.Restore, onlyPeer string) (lostMoves []lostMove, isWaiting map[id.Move]bool, _ error) {
+func (s *replayer) listLostMoves(ctx context.Context, restore catalog.Restore, onlyPeer string) (lostMoves []lostMove, isWaiting map[id.Move]bool, _ error) {
 	histories, waitErr := s.fetchHistories(ctx, restore, onlyPeer)
 	peers, peersErr := s.Registry.ListPeers(ctx) // The requests have recorded their catalog IDs.
-	own, ownErr := s.listRecords(ctx, true)
+	own, ownErr := s.historyExchange.listRecords(ctx, true)
 	isKept, keptErr := s.findKeptMoves(ctx, restore)
 	if err := errors.Join(peersErr, ownErr, keptErr); err != nil {
 		return nil, nil, err
@@ -136,13 +145,13 @@ func (s *Service) listLostMoves(ctx context.Context, restore catalog.Restore, on
 }
 
 // fetchHistories returns, by name, the answers of the peers that are not destroyed, or of onlyPeer.
-func (s *Service) fetchHistories(ctx context.Context, restore catalog.Restore, onlyPeer string) (map[string]history, error) {
+func (s *replayer) fetchHistories(ctx context.Context, restore catalog.Restore, onlyPeer string) (map[string]history, error) {
 	peers, peersErr := s.Registry.ListPeers(ctx)
 	peers = slices.DeleteFunc(peers, func(peer registry.Peer) bool {
 		return slices.Contains(restore.DestroyedPeers, peer.Name) || onlyPeer != "" && peer.Name != onlyPeer
 	})
 	answers, err := mapConcurrently(peers, func(peer registry.Peer) (*history, error) {
-		answer, err := s.fetchHistory(ctx, peer.Name, restore.Time)
+		answer, err := s.historyExchange.fetchHistory(ctx, peer.Name, restore.Time)
 		if err != nil {
 			return nil, err
 		}
@@ -158,7 +167,7 @@ func (s *Service) fetchHistories(ctx context.Context, restore catalog.Restore, o
 }
 
 // findKeptMoves returns a function that reports whether the catalog has the outcome of a move, or had deleted it before the backup.
-func (s *Service) findKeptMoves(ctx context.Context, restore catalog.Restore) (func(registry.Move) bool, error) {
+func (s *replayer) findKeptMoves(ctx context.Context, restore catalog.Restore) (func(registry.Move) bool, error) {
 	moves, err := s.Registry.ListMoves(ctx, true)
 	states, lastEndTimes := map[id.Move]registry.State{}, map[string]clock.Timestamp{}
 	for _, move := range moves {
@@ -218,19 +227,19 @@ func resolveStage(own handover.Record, remote handover.Stage, isPeerReplaying bo
 }
 
 // loadLostManifest returns nil if neither cluster knows what a move has handed over. It records a manifest that only the peer has.
-func (s *Service) loadLostManifest(ctx context.Context, lost lostMove) (*registry.Manifest, error) {
+func (s *replayer) loadLostManifest(ctx context.Context, lost lostMove) (*registry.Manifest, error) {
 	_, manifest, err := s.Handovers.GetIntent(ctx, lost.Move.ID)
 	if err != nil || manifest != nil || lost.isPeerGone {
 		return manifest, err
 	}
-	if manifest, err = s.fetchManifest(ctx, lost.Move); manifest != nil {
+	if manifest, err = s.historyExchange.fetchManifest(ctx, lost.Move); manifest != nil {
 		err = s.Handovers.SaveIntent(ctx, lost.Move, manifest)
 	}
 	return manifest, err
 }
 
 // storeReplayedMove records the outcome of move, unless it has none, and then stores it in the catalog together with steps.
-func (s *Service) storeReplayedMove(ctx context.Context, restore catalog.Restore, lost lostMove, steps ...catalog.Option) error {
+func (s *replayer) storeReplayedMove(ctx context.Context, restore catalog.Restore, lost lostMove, steps ...catalog.Option) error {
 	if lost.Stage > max(lost.recordedStage, handover.StageOffered) {
 		if err := s.Handovers.SaveOutcome(ctx, lost.Move, lost.Stage); err != nil {
 			return err
@@ -241,7 +250,7 @@ func (s *Service) storeReplayedMove(ctx context.Context, restore catalog.Restore
 }
 
 // replaceMove is the transaction step that gives a move without an outcome the state of replayed. The move keeps its pins.
-func (s *Service) replaceMove(restore catalog.Restore, replayed registry.Move) catalog.Option {
+func (s *replayer) replaceMove(restore catalog.Restore, replayed registry.Move) catalog.Option {
 	replace := s.Registry.ChangeMove(replayed.ID, func(move *registry.Move) error {
 		err := requireState(move, "", registry.Warming, registry.Leaving, registry.Aborting)
 		pins := slices.Concat(move.Pins, replayed.Pins)
@@ -253,7 +262,7 @@ func (s *Service) replaceMove(restore catalog.Restore, replayed registry.Move) c
 }
 
 // closeUnimportedMove replays a move that was aborted, was not offered, or has no known outcome.
-func (s *Service) closeUnimportedMove(ctx context.Context, restore catalog.Restore, lost lostMove) error {
+func (s *replayer) closeUnimportedMove(ctx context.Context, restore catalog.Restore, lost lostMove) error {
 	restored, err := s.Registry.GetMove(ctx, lost.Move.ID)
 	switch isUnknown := errors.Is(err, registry.ErrUnknownMove); {
 	case isUnknown && lost.Stage == handover.StageNone:

@@ -20,8 +20,13 @@ import (
 // pollTimePerMove limits the polls of all hydrating moves together to 10 per second.
 const pollTimePerMove = 100 * time.Millisecond
 
+// source takes an outgoing move from its fence to its release.
+type source struct {
+	*core
+}
+
 // expireWarming keeps the log of the volume short, and aborts a move whose command has not come back. Its writer was never fenced.
-func (s *Service) expireWarming(ctx context.Context, move registry.Move) error {
+func (s *source) expireWarming(ctx context.Context, move registry.Move) error {
 	if remaining := move.ExpiresAt.Sub(s.readTime()); remaining > 0 {
 		s.Volumes.DrainForMove(ctx, move.Volume)
 		return retry.Sleep(ctx, min(remaining, volume.DrainInterval))
@@ -36,7 +41,7 @@ func (s *Service) expireWarming(ctx context.Context, move registry.Move) error {
 }
 
 // handOverVolume offers a leaving volume to the destination and applies the outcome.
-func (s *Service) handOverVolume(ctx context.Context, move registry.Move) error {
+func (s *source) handOverVolume(ctx context.Context, move registry.Move) error {
 	if move.Root.IsZero() {
 		return s.sealVolume(ctx, move)
 	}
@@ -45,7 +50,7 @@ func (s *Service) handOverVolume(ctx context.Context, move registry.Move) error 
 	if err != nil {
 		return err
 	}
-	decided, err := callPeer[outcome](ctx, s, move.Peer, importMethod, sealed)
+	decided, err := callPeer[outcome](ctx, s.core, move.Peer, importMethod, sealed)
 	if err != nil {
 		return err
 	}
@@ -54,7 +59,7 @@ func (s *Service) handOverVolume(ctx context.Context, move registry.Move) error 
 }
 
 // sealVolume fences the writer, publishes its log, and pins the resulting root.
-func (s *Service) sealVolume(ctx context.Context, move registry.Move) error {
+func (s *source) sealVolume(ctx context.Context, move registry.Move) error {
 	defect.PauseAt(ctx, defect.PointMoveLeaving)
 	requireLeaving := func(record *catalog.Volume) error {
 		if record.Leaving != move.ID {
@@ -88,7 +93,7 @@ func (s *Service) sealVolume(ctx context.Context, move registry.Move) error {
 }
 
 // buildOffer saves the intent of a sealed move before it returns the volume.
-func (s *Service) buildOffer(ctx context.Context, move registry.Move) (offer, error) {
+func (s *source) buildOffer(ctx context.Context, move registry.Move) (offer, error) {
 	result := offer{Move: move.ID, State: move.State}
 	if move.State != registry.Leaving || move.Root.IsZero() {
 		return result, nil
@@ -118,7 +123,7 @@ func (s *Service) buildOffer(ctx context.Context, move registry.Move) (offer, er
 	return result, s.Handovers.SaveIntent(ctx, move, registry.NewManifest(record, snapshots))
 }
 
-func (s *Service) handleOffer(ctx context.Context, peer string, moveID id.Move) (offer, error) {
+func (s *source) handleOffer(ctx context.Context, peer string, moveID id.Move) (offer, error) {
 	move, err := s.getPeerMove(ctx, peer, moveID, registry.Outgoing)
 	if err != nil {
 		return offer{}, err
@@ -127,11 +132,11 @@ func (s *Service) handleOffer(ctx context.Context, peer string, moveID id.Move) 
 }
 
 // requestRefusal asks the destination to refuse an aborting move, and applies the outcome.
-func (s *Service) requestRefusal(ctx context.Context, move registry.Move) error {
+func (s *source) requestRefusal(ctx context.Context, move registry.Move) error {
 	if defect.IsEnabled(defect.AbortWithoutRefusal) {
 		return s.applyOutcome(ctx, move, outcome{State: registry.Aborted})
 	}
-	decided, err := callPeer[outcome](ctx, s, move.Peer, refuseMethod, move.ID)
+	decided, err := callPeer[outcome](ctx, s.core, move.Peer, refuseMethod, move.ID)
 	if err != nil {
 		return err
 	}
@@ -141,7 +146,7 @@ func (s *Service) requestRefusal(ctx context.Context, move registry.Move) error 
 // applyOutcome removes an imported volume from this cluster, or takes a refused one back.
 // The snapshots of a removed volume remain, unlisted, until the release.
 // It ignores an outcome if the destination's catalog was restored after move was read.
-func (s *Service) applyOutcome(ctx context.Context, move registry.Move, decided outcome) error {
+func (s *source) applyOutcome(ctx context.Context, move registry.Move, decided outcome) error {
 	changeMove := func(mutate func(*registry.Move) error) catalog.Option {
 		return s.Registry.ChangeMove(move.ID, func(current *registry.Move) error {
 			if current.RestoreTime != move.RestoreTime {
@@ -173,7 +178,7 @@ func (s *Service) applyOutcome(ctx context.Context, move registry.Move, decided 
 }
 
 // takeVolumeBack records the abort of move, and gives its leaving volume an epoch above the offered one. abortMove is a step of that transaction.
-func (s *Service) takeVolumeBack(ctx context.Context, move registry.Move, leaving catalog.Volume, edit func(*catalog.Volume), abortMove catalog.Option) error {
+func (s *source) takeVolumeBack(ctx context.Context, move registry.Move, leaving catalog.Volume, edit func(*catalog.Volume), abortMove catalog.Option) error {
 	move.SetOwnership(leaving)
 	if err := s.Handovers.SaveOutcome(ctx, move, handover.StageAborted); err != nil {
 		return err
@@ -187,7 +192,7 @@ func (s *Service) takeVolumeBack(ctx context.Context, move registry.Move, leavin
 }
 
 // followDestination records the import, and ends a hydrating move for which no release will arrive, because one of the catalogs was restored.
-func (s *Service) followDestination(ctx context.Context, move registry.Move) error {
+func (s *source) followDestination(ctx context.Context, move registry.Move) error {
 	if err := s.Handovers.SaveOutcome(ctx, move, handover.StageImported); err != nil {
 		return err
 	}
@@ -196,7 +201,7 @@ func (s *Service) followDestination(ctx context.Context, move registry.Move) err
 		return err
 	}
 	// The request changes nothing at a destination that has imported the volume.
-	switch decided, err := callPeer[outcome](ctx, s, move.Peer, refuseMethod, move.ID); decided.State {
+	switch decided, err := callPeer[outcome](ctx, s.core, move.Peer, refuseMethod, move.ID); decided.State {
 	case registry.Releasing, registry.Completed:
 		_, err = s.handleRelease(ctx, move.Peer, move.ID)
 		return err
@@ -208,7 +213,7 @@ func (s *Service) followDestination(ctx context.Context, move registry.Move) err
 }
 
 // handleRelease returns once nothing of the move is a GC root here.
-func (s *Service) handleRelease(ctx context.Context, peer string, moveID id.Move) (struct{}, error) {
+func (s *source) handleRelease(ctx context.Context, peer string, moveID id.Move) (struct{}, error) {
 	move, err := s.getPeerMove(ctx, peer, moveID, registry.Outgoing)
 	if err != nil {
 		return struct{}{}, err
@@ -228,7 +233,7 @@ func (s *Service) handleRelease(ctx context.Context, peer string, moveID id.Move
 }
 
 // startRelease deletes the pins of a hydrating move, and keeps its manifest.
-func (s *Service) startRelease(ctx context.Context, moveID id.Move) (registry.Move, error) {
+func (s *source) startRelease(ctx context.Context, moveID id.Move) (registry.Move, error) {
 	move, err := s.Registry.GetMove(ctx, moveID)
 	if err != nil || move.State != registry.Hydrating {
 		return move, err
@@ -247,7 +252,7 @@ func (s *Service) startRelease(ctx context.Context, moveID id.Move) (registry.Mo
 }
 
 // loadManifest returns nil if the catalog does not know what move hands over.
-func (s *Service) loadManifest(ctx context.Context, move registry.Move) (*registry.Manifest, error) {
+func (s *source) loadManifest(ctx context.Context, move registry.Move) (*registry.Manifest, error) {
 	// The release stores the manifest before it removes the snapshots, so they are read first.
 	snapshots, snapshotsErr := s.Catalog.ListSnapshots(ctx, move.Volume)
 	stored, storedErr := s.Registry.GetManifest(ctx, move.ID)
@@ -261,17 +266,26 @@ func (s *Service) loadManifest(ctx context.Context, move registry.Move) (*regist
 	return nil, err
 }
 
-func (s *Service) finishRelease(ctx context.Context, move registry.Move) error {
+func (s *source) finishRelease(ctx context.Context, move registry.Move) error {
 	if err := s.removeOrphanedSnapshots(ctx, move.Volume); err != nil {
 		return err
 	}
 	return s.completeMove(ctx, move)
 }
 
-func (s *Service) completeMove(ctx context.Context, move registry.Move) error {
-	_, err := s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error {
-		move.EndedAt = s.readTime()
-		return newTransition(registry.Completed, registry.Releasing)(move)
-	})
-	return err
+// handleSnapshots returns one page of the snapshots of a sealed volume, which no longer change.
+func (s *source) handleSnapshots(ctx context.Context, peer string, request snapshotsRequest) ([]catalog.Snapshot, error) {
+	move, err := s.getPeerMove(ctx, peer, request.Move, registry.Outgoing)
+	if err != nil {
+		return nil, err
+	}
+	if move.State == registry.Releasing || move.State == registry.Completed {
+		return nil, nil // The destination has stored them all, and its catalog was restored since.
+	}
+	if move.Root.IsZero() || !move.State.NeedsSource() {
+		return nil, fmt.Errorf("%w: move %s is %s", ErrWrongState, move.ID, move.State)
+	}
+	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
+	snapshots = snapshots[min(request.Offset, uint(len(snapshots))):]
+	return snapshots[:min(snapshotsPerPage, len(snapshots))], err
 }

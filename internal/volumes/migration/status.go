@@ -26,6 +26,11 @@ type Status struct {
 	Report
 }
 
+// reporter describes the progress of moves.
+type reporter struct {
+	*core
+}
+
 // EstimateCompletion returns how far the warm-up or the hydration is. remaining is zero if it is unknown.
 func (s Status) EstimateCompletion() (fraction float64, remaining time.Duration) {
 	doneCount, totalCount := s.Progress.HydratedBlockCount, s.Move.BlockCount
@@ -47,7 +52,7 @@ func (s Status) EstimateCompletion() (fraction float64, remaining time.Duration)
 }
 
 // GetStatuses adds the reports to moves. A destination that does not answer shows as Progress.Failure.
-func (s *Service) GetStatuses(ctx context.Context, moves []registry.Move) []Status {
+func (s *reporter) GetStatuses(ctx context.Context, moves []registry.Move) []Status {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	statuses := make([]Status, len(moves))
@@ -65,9 +70,9 @@ func (s *Service) GetStatuses(ctx context.Context, moves []registry.Move) []Stat
 	return statuses
 }
 
-func (s *Service) getReport(ctx context.Context, move registry.Move) (report Report, err error) {
+func (s *reporter) getReport(ctx context.Context, move registry.Move) (report Report, err error) {
 	if move.Direction == registry.Outgoing {
-		return callPeer[Report](ctx, s, move.Peer, reportMethod, move.ID)
+		return callPeer[Report](ctx, s.core, move.Peer, reportMethod, move.ID)
 	}
 	if report.Progress, err = s.Registry.GetProgress(ctx, move.ID); err != nil || !move.State.IsImported() {
 		return report, err
@@ -81,7 +86,7 @@ func (s *Service) getReport(ctx context.Context, move registry.Move) (report Rep
 	return report, err
 }
 
-func (s *Service) handleReport(ctx context.Context, peer string, moveID id.Move) (Report, error) {
+func (s *reporter) handleReport(ctx context.Context, peer string, moveID id.Move) (Report, error) {
 	move, err := s.getPeerMove(ctx, peer, moveID, registry.Incoming)
 	if err != nil {
 		return Report{}, err

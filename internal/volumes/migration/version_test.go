@@ -22,7 +22,7 @@ func TestMoveNeedsClusterVersion3OnBothSides(t *testing.T) {
 			require.ErrorContains(t, err, `upgrade all nodes of cluster "older"`)
 		}
 		// An earlier release checks only the destination, and sends the version that its volume needs.
-		_, err := callPeer[checkResponse](f.ctx, older.Service, "current", checkMethod, checkRequest{Version: version.Cluster2, Names: []string{"other"}})
+		_, err := callPeer[checkResponse](f.ctx, older.core, "current", checkMethod, checkRequest{Version: version.Cluster2, Names: []string{"other"}})
 		require.ErrorContains(t, err, `upgrade all nodes of cluster "older"`)
 	})
 }
