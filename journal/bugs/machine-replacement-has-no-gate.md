@@ -2,7 +2,7 @@
 
 A script added a node, waited until all passed `/readyz`, and ended an old one with its disk, three times. That lost 66 blocks: nothing that automation waits for reflected the missing copies.
 
-**Fix.** `node ok-to-stop` computes the answer from the replies of all nodes. In Kubernetes, the CSI controller keeps a guard pod on each machine under a disruption budget, and restarts outdated nodes itself. A node that starts without blocks fails `/readyz` until it has seen the cluster healthy once.
+**Fix.** `node ok-to-stop` computes the answer from the replies of all nodes. In Kubernetes, the CSI controller keeps a guard pod on each machine under a disruption budget, and restarts outdated nodes itself. A node that starts without blocks fails `/readyz` until it has seen the cluster healthy once. A file keeps that wait across restarts; the first version had it only in memory, which a test with a restart showed.
 
 | Rejected | Why |
 | --- | --- |

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -35,13 +36,22 @@ func TestOKToStopAndReadinessWaitForMissingCopies(t *testing.T) {
 	require.Contains(t, cluster.RequireFailure(t, 1, "node", "ok-to-stop", "a-1"), "node a-5 holds blocks and does not answer")
 
 	t.Log("a new node serves requests at once, and is ready once the cluster is healthy")
-	startNodeProcess(t, cluster, "n0", "n0", addresses[0], "--metrics-address", addresses[1])
+	joined := startNodeProcess(t, cluster, "n0", "n0", addresses[0], "--metrics-address", addresses[1])
 	isReady := func(query string) bool {
 		response, err := http.Get("http://" + addresses[1] + "/readyz" + query)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}
 	harness.WaitUntil(t, "n0 has started", func() bool { return isReady("?exclude=cluster") })
-	cluster.CreateAndAttachVolume(t, "other", 1<<20, "--node=n0").WriteBytes(t, 0, harness.GenerateBytes(4096))
+	cluster.CreateAndAttachVolume(t, "other", 1<<20, "--node=n0").WriteBytes(t, 0, harness.GenerateBytes(1<<20))
+	cluster.Run(t, "volume", "detach", "other")
+	harness.WaitUntil(t, "n0 has blocks", func() bool {
+		packs, _ := filepath.Glob(filepath.Join(cluster.Directory, "n0", "pool", "*.pack"))
+		return len(packs) > 0
+	})
+	require.False(t, isReady(""))
+	joined.killAndWait()
+	startNodeProcess(t, cluster, "n0", "n0", addresses[0], "--metrics-address", addresses[1])
+	harness.WaitUntil(t, "n0 has restarted", func() bool { return isReady("?exclude=cluster") })
 	require.False(t, isReady(""))
 	cluster.Run(t, "node", "remove", "a-5", "--destroyed")
 	harness.WaitUntil(t, "n0 is ready", func() bool { return isReady("") })

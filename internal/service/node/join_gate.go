@@ -7,18 +7,38 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
+
+// joinMarkerName is the file that makes a restart continue the wait of a new node.
+const joinMarkerName = "joining"
 
 // joinCheckDelayPerNode times the node count separates the statuses of a new node, each of which queries every node.
 const joinCheckDelayPerNode = 50 * time.Millisecond
 
-// startJoinGate keeps /readyz failing on a node that started without blocks, until it has seen the cluster healthy or empty once.
+// openJoinGate keeps /readyz failing on a node that started without blocks, until it has seen the cluster healthy or empty once.
 // Automation that replaces machines waits for the new one before it ends the next. Nothing in the cluster reads /readyz.
-func (p *process) startJoinGate() {
-	if p.options.MetricsAddress == "" || !p.repair.Load().StartedEmpty() {
-		return
+func (p *process) openJoinGate() error {
+	if p.options.MetricsAddress == "" {
+		return nil
+	}
+	marker := catalog.CacheFile{FS: p.environment.FS, Path: p.getDataPath(joinMarkerName)}
+	if _, err := marker.FS.Stat(marker.Path); err != nil {
+		if !p.repair.Load().StartedEmpty() {
+			return nil
+		}
+		if err := marker.Save(p.self.Name); err != nil {
+			p.logger.Warn("after a restart, the readiness of this new node will not wait for a healthy cluster", "error", err)
+		}
 	}
 	p.joinProblem.Store(new("its status is unknown"))
+	return nil
+}
+
+func (p *process) startJoinGate() {
+	if p.joinProblem.Load() == nil {
+		return
+	}
 	p.startTask("join gate", func(ctx context.Context) error {
 		for delay := joinCheckDelayPerNode; ; {
 			if err := retry.Sleep(ctx, delay); err != nil {
@@ -27,6 +47,7 @@ func (p *process) startJoinGate() {
 			observed := (&clusterService{process: p}).observeCluster(ctx)
 			status := observed.computeStatus()
 			if status.Healthy || status.CatalogAvailable && len(observed.volumes.UsageByName) == 0 {
+				_ = p.environment.FS.Remove(p.getDataPath(joinMarkerName)) // Otherwise the next start waits too.
 				p.joinProblem.Store(nil)
 				return nil
 			}

@@ -250,6 +250,7 @@ func (p *process) openComponents() error {
 		p.openMoves,
 		p.openCollector,
 		p.openRepair,
+		p.openJoinGate,
 	} {
 		if err := open(); err != nil {
 			return err
