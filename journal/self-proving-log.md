@@ -38,11 +38,16 @@ A header that makes old releases refuse the directory was rejected: a rollback i
 
 **No `stat` per commit.** A commit to a deleted file is now acknowledged until inotify, or the check every 2 s, has reported it. The open file is then copied. After a crash in between, the table shows the loss.
 
-**A start without any readable superblock fails.** Running without it is what needed the chain of suspensions.
+**Without a readable superblock, the store refuses all requests and retries.** Accepting appends in that state is what needed the chain of suspensions.
+The first version failed the start instead, which the simulation rejected: the node's voter and blocks must not depend on the log.
+Waiting without limit failed there too, because bad sectors in both copies never pass. So they count as a loss after two minutes in which other files are readable.
 
 ## Tests
 
 The verdict is a pure function, checked on 414,640 combinations of torn groups and damage. `TestRandomFaultyStarts` runs sequences of seven starts with torn sectors, failed writes,
 unreadable files, full disks and destroyed files; `-seeds` sets their number.
+
+A review found one undetected loss in the first version. A relocation could leave a second copy after a torn group, which a start preferred to the acknowledged
+one although it lay after the judged end. Such a file is now copied.
 
 A wrong guess: on a full disk, the bulk lane first gave up its file, which wasted most of it. Now the commit lane takes that file over.

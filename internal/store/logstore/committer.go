@@ -69,9 +69,9 @@ func (c *committer) selectBulkLaneLocked() *lane {
 }
 
 func (c *committer) checkAdmissionLocked(target *lane, maxLiveBytes int64) error {
-	switch {
-	case c.isClosed:
-		return ErrClosed
+	switch err := c.checkUsableLocked(); {
+	case err != nil:
+		return err
 	case c.index.liveBytes >= maxLiveBytes:
 		return ErrFull
 	case len(target.queue) >= maxQueuedGroups:

@@ -108,7 +108,9 @@ func (c *converter) readSideFile(name string) (content []byte, err error) {
 		content, err = c.directory.readSmallFile(name, false)
 		return err
 	})
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if c.mayIgnore(err) {
+		return nil, nil
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, describeUnreadableFile(name, err)
 	}
 	return content, nil
@@ -118,7 +120,7 @@ func describeUnreadableFile(name string, err error) error {
 	if !fileio.IsMediaError(err) {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	return fmt.Errorf("cannot convert the log: read %s: %w; repair the disk, or delete that file to count this node's log records as lost", name, err)
+	return fmt.Errorf("cannot convert the log: read %s: %w; repair the disk", name, err)
 }
 
 // readEnvelope returns nil for a corrupt file too.
@@ -176,7 +178,7 @@ func (c *converter) addLegacyFiles(legacy legacyLog, names []string) (next super
 		record := fileRecord{Number: c.lastFileNumber, Key: number, State: recordClosed, IsLegacy: true, WasUnreadable: strings.HasSuffix(name, unreadableSuffix)}
 		if !record.WasUnreadable { // The boots already lack those that such a file matters to.
 			salt, isEmpty, err := c.readLegacySalt(name, legacy.counts)
-			if errors.Is(err, ErrCorrupt) {
+			if errors.Is(err, ErrCorrupt) || c.mayIgnore(err) {
 				c.config.Logger.Error("a log file is corrupt; earlier segments count as lost on this node", "file", c.directory.getPath(name))
 				legacy.boots = nil
 			} else if err != nil {

@@ -195,11 +195,12 @@ func TestReadErrorsDuringAConversionLoseNothing(t *testing.T) {
 		for _, path := range []string{legacyBootsPath, legacyFilePath, testDirectory + "/" + legacyCountsName} {
 			disk := createLegacyDisk(t, true)
 			failing, _ := failReads(disk, path)
-			_, err := Open(Config{FS: failing, Directory: testDirectory, Boot: firstBoot + 1})
-			require.ErrorContains(t, err, "repair the disk")
+			store := openStore(t, failing, firstBoot+1)
+			require.ErrorContains(t, store.GetFailure(), "repair the disk")
+			require.NoError(t, store.Close())
 
 			failing, isFailing := addBadSector(disk, newBatch(2, 100).Body)
-			store := openStore(t, failing, firstBoot+2)
+			store = openStore(t, failing, firstBoot+2)
 			require.Equal(t, zeroedState, store.sealAndVerify(testSegment))
 			isFailing.Store(false)
 			time.Sleep(replacementTimeout)

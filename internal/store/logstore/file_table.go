@@ -72,9 +72,11 @@ func (t *fileTable) storeSuperblock(mustVerify bool) error {
 
 // recordBoot stores this boot before it becomes a member. A process that never does takes no room among the boots, so a crash loop evicts none.
 func (t *fileTable) recordBoot(ctx context.Context) error {
-	current := bootRecord{ID: t.config.Boot}
+	if err := t.getLoadError(); err != nil {
+		return err
+	}
 	t.mutex.Lock()
-	current.Start = t.history.Start
+	current := bootRecord{ID: t.config.Boot, Start: t.history.Start}
 	endsWithCurrent := func(boots []bootRecord) bool { return len(boots) > 0 && boots[len(boots)-1] == current }
 	if !endsWithCurrent(t.history.boots) {
 		t.history.addBoots(current)
@@ -239,6 +241,9 @@ func (t *fileTable) checkAllLinks() {
 
 // close stores that no file is open, so that the next start judges only acknowledged groups.
 func (t *fileTable) close() error {
+	if t.getLoadError() != nil {
+		return nil
+	}
 	t.mutex.Lock()
 	for _, file := range t.files {
 		if t.retireFileLocked(file); file.state == fileSpare {

@@ -19,6 +19,8 @@ const (
 	// mediaErrorTimeout is how long a start repeats the reads that give I/O errors, before it continues without them.
 	mediaErrorTimeout       = 30 * time.Second
 	mediaErrorRetryInterval = 250 * time.Millisecond
+	// badSectorTimeout is how long the superblock may stay unreadable on an otherwise working disk, before it counts as destroyed.
+	badSectorTimeout = 2 * time.Minute
 	// partialLoadTimeout bounds how long a start then reads single pages. reloadUndecidedFiles reads the remaining ones.
 	partialLoadTimeout = 10 * time.Second
 	// A failing read can occupy the disk for seconds, so a pause of probeDelayFactor times its duration follows, up to maxProbeDelay.
@@ -31,11 +33,60 @@ type loader struct {
 	*fileTable
 	firstMediaErrorTime time.Time
 	lastFileNumber      uint32
+	// skipsUnreadable makes an unreadable superblock, or side file of format version 1, count as a corrupt one.
+	skipsUnreadable bool
 }
 
-// loadDirectory runs before any other goroutine uses the store. It writes only to convert a log of format version 1.
-func (l *loader) loadDirectory() error {
-	if err := l.retryMediaErrors(l.config.Directory, l.copies.load); err != nil {
+// waitUntilLoaded repeats loadDirectory while the store has a loadErr. It returns false if the store is closed first.
+func (l *loader) waitUntilLoaded() bool {
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	lastOutageTime := time.Now()
+	for err := l.getLoadError(); err != nil; {
+		failureLog.Do(func() {
+			l.config.Logger.Error("cannot load the log yet", "directory", l.config.Directory, "error", err)
+		})
+		if !l.waitForFileCheck(nil) {
+			return false
+		}
+		if !l.isDiskReadable() {
+			lastOutageTime = time.Now()
+		}
+		l.skipsUnreadable = time.Since(lastOutageTime) >= badSectorTimeout
+		err = l.loadDirectory()
+		l.mutex.Lock()
+		l.loadErr = err
+		l.mutex.Unlock()
+	}
+	return true
+}
+
+// isDiskReadable reports whether the first or last page of any log file is readable, or there is no such file.
+func (l *loader) isDiskReadable() bool {
+	names, err := l.config.FS.List(l.config.Directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, fileSuffix) })
+	return err == nil && len(names) == 0 || slices.ContainsFunc(names, func(name string) bool {
+		file := &logFile{path: l.directory.getPath(name)}
+		defer func() { _ = file.close() }() // Nothing was written.
+		return file.open(&l.config) == nil && slices.ContainsFunc([]int{0, alignDown(max(0, int(file.identity.Size())-1))}, func(offset int) bool {
+			count, _ := file.handle.ReadAt(fileio.AllocateAligned(pageSize), int64(offset))
+			return count > 0
+		})
+	})
+}
+
+// loadDirectory runs while no request reaches the files. It writes only to convert a log of format version 1, and keeps nothing after an error.
+func (l *loader) loadDirectory() (err error) {
+	defer func() {
+		if err != nil {
+			err = errors.Join(fmt.Errorf("load %s: %w", l.config.Directory, err), l.closeHandles())
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.files, l.fileBytes, l.index.liveBytes = nil, 0, 0
+			clear(l.index.segments)
+		}
+	}()
+	l.copies = superblockCopies{directory: l.directory}
+	if err := l.retryMediaErrors(l.config.Directory, l.copies.load); err != nil && !l.mayIgnore(err) {
 		return err
 	}
 	if err := (&converter{l}).convertDirectory(); err != nil {
@@ -63,10 +114,12 @@ func (l *loader) loadDirectory() error {
 		}
 	}
 	if l.history.Sequence == 0 && len(records) > 0 {
-		l.config.Logger.Error("the log's superblock is missing or corrupt; earlier segments count as lost on this node", "directory", l.config.Directory)
+		l.config.Logger.Error("the log's superblock is missing, corrupt or unreadable; earlier segments count as lost on this node", "directory", l.config.Directory)
 	}
 	return l.loadFiles(records, names)
 }
+
+func (l *loader) mayIgnore(err error) bool { return l.skipsUnreadable && fileio.IsMediaError(err) }
 
 // listNames returns the sorted names in the directory, and raises l.lastFileNumber to that of any file there or in the superblock.
 func (l *loader) listNames() ([]string, error) {
@@ -92,7 +145,9 @@ func (l *loader) loadFiles(records []fileRecord, names []string) error {
 			l.recordLoss(record.Start, "a log file was deleted", file.path)
 			continue
 		}
-		l.files = append(l.files, file)
+		l.mutex.Lock()
+		l.addFileLocked(file)
+		l.mutex.Unlock()
 		load := func() error { return l.loadFile(file, file.readContent) }
 		var err error
 		if record.WasUnreadable || record.State == recordFree {
@@ -102,8 +157,10 @@ func (l *loader) loadFiles(records []fileRecord, names []string) error {
 		}
 		if fileio.IsMediaError(err) {
 			l.config.Logger.Error("log file is unreadable; earlier segments count as lost on this node until their records are read", "file", file.path, "error", err)
+			l.mutex.Lock()
 			file.isDamaged, file.isUndecided, file.isLoading = true, record.State != recordFree, record.State != recordFree
 			file.record.WasUnreadable, failed = true, append(failed, file)
+			l.mutex.Unlock()
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", file.path, err)
 		}
@@ -262,6 +319,9 @@ func (l *loader) reloadFile(ctx context.Context, file *logFile) error {
 
 // CheckLoaded fails while the store searches a file with I/O errors for intact batches.
 func (s *Store) CheckLoaded() error {
+	if err := s.getLoadError(); err != nil {
+		return err
+	}
 	if files := s.table.listFiles(func(file *logFile) bool { return file.isLoading }); len(files) > 0 {
 		return fmt.Errorf("still loading the readable pages of %s", files[0].path)
 	}
@@ -270,6 +330,9 @@ func (s *Store) CheckLoaded() error {
 
 // CheckUnreadableFiles fails while a file remains that EraseDiscarded cannot erase, and from which discarded batches can return to the index.
 func (s *Store) CheckUnreadableFiles() error {
+	if err := s.getLoadError(); err != nil {
+		return err
+	}
 	if files := s.table.listUndecidedFiles(); len(files) > 0 {
 		return fmt.Errorf("%s is unreadable and was not erased; delete it once the cluster is healthy", files[0].path)
 	}

@@ -39,12 +39,12 @@ func (m *monitor) run() {
 	}
 }
 
-// GetFailure returns an error while the store's disk is stalled, or its commits keep failing for
+// GetFailure returns an error while the store is not loaded, its disk is stalled, or its commits keep failing for
 // another reason than a lack of space. It does no I/O, and a failure discards nothing.
 func (s *Store) GetFailure() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return cmp.Or(s.stalls.GetError(), s.monitor.probeError)
+	return cmp.Or(s.loadErr, s.stalls.GetError(), s.monitor.probeError)
 }
 
 // HasDamagedSegment reports whether the store has lost its copy of a record that may be unpublished.

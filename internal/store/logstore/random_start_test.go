@@ -132,7 +132,9 @@ func (s *startSequence) runStore(boot id.Boot) {
 	})
 	if err == nil {
 		store := testStore{opened, s.t}
-		s.verifySegments(store, !isFailing.Load())
+		if store.getLoadError() == nil {
+			s.verifySegments(store, !isFailing.Load())
+		}
 		s.runWorkload(store, boot)
 		if s.random.IntN(2) == 0 {
 			isFailing.Store(false)

@@ -32,8 +32,8 @@ func (s *Store) ReadBatches(segmentID id.Segment, from, end id.Sequence, maxByte
 func (s *Store) ReadSummaries(segmentID id.Segment, from, end id.Sequence, maxBytes int) ([]Batch, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed {
-		return nil, ErrClosed
+	if err := s.checkUsableLocked(); err != nil {
+		return nil, err
 	}
 	source := s.index.segments[segmentID]
 	if source == nil {
@@ -93,9 +93,9 @@ func (b *bodyRange) decode(data []byte) (body []byte, isValid bool) {
 // readSelection reads the batches that selectLocked chooses from a segment. It returns those before the first unreadable one, or an error if there is none.
 func (r *reader) readSelection(segmentID id.Segment, selectLocked func(*segment) []location) ([]Batch, error) {
 	r.mutex.Lock()
-	if r.isClosed {
+	if err := r.checkUsableLocked(); err != nil {
 		r.mutex.Unlock()
-		return nil, ErrClosed
+		return nil, err
 	}
 	var ranges []bodyRange
 	source := r.index.segments[segmentID]

@@ -98,9 +98,9 @@ func (s *Store) IsWritable(segmentID id.Segment) bool {
 func (s *Store) Seal(ctx context.Context, segmentID id.Segment, memberBoot id.Boot) (SealState, error) {
 	result := make(chan error, 1)
 	s.mutex.Lock()
-	if s.isClosed {
+	if err := s.checkUsableLocked(); err != nil {
 		s.mutex.Unlock()
-		return SealState{}, ErrClosed
+		return SealState{}, err
 	}
 	target := s.index.segments[segmentID]
 	if target != nil && !defect.IsEnabled(defect.SkipSeal) {

@@ -25,6 +25,8 @@ type shared struct {
 	// mutex is never held across I/O.
 	mutex    sync.Mutex
 	isClosed bool
+	// loadErr is set until the directory is loaded. The store does not know what it holds meanwhile, and changes nothing.
+	loadErr error
 }
 
 func newShared(config Config) *shared {
@@ -32,6 +34,19 @@ func newShared(config Config) *shared {
 		config: config, directory: directory{config.FS, config.Directory}, closing: make(chan struct{}),
 		wakeAllocator: make(chan struct{}, 1), wakeRelocator: make(chan struct{}, 1), wakeReplacer: make(chan struct{}, 1),
 	}
+}
+
+func (s *shared) checkUsableLocked() error {
+	if s.isClosed {
+		return ErrClosed
+	}
+	return s.loadErr
+}
+
+func (s *shared) getLoadError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.loadErr
 }
 
 // checkRunning fails once ctx has ended or the store is closing.
@@ -64,8 +79,8 @@ func (s *shared) runUnlessStalled(ctx context.Context, operation func(context.Co
 	defer cancel()
 	result := make(chan error, 1)
 	s.mutex.Lock()
-	if s.isClosed {
-		result <- ErrClosed
+	if err := s.checkUsableLocked(); err != nil {
+		result <- err
 	} else {
 		s.workers.Go(func() { result <- operation(ctx) })
 	}

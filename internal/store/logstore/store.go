@@ -99,6 +99,7 @@ type Store struct {
 }
 
 // Open loads the store in config.Directory, converts one of format version 1, or creates it. All segments that it finds are sealed.
+// If I/O errors hide the superblock, all requests and GetFailure fail until a later attempt has read it.
 func Open(config Config) (*Store, error) {
 	if config.Directory == "" || config.Boot == 0 {
 		return nil, errors.New("logstore: Config.Directory and Config.Boot are required")
@@ -115,7 +116,7 @@ func Open(config Config) (*Store, error) {
 	s.index = &index{shared: s.shared, segments: make(map[id.Segment]*segment)}
 	s.table = &fileTable{
 		shared: s.shared, index: s.index, targetBytes: math.MaxInt64,
-		copiesLock: semaphore.NewWeighted(1), copies: superblockCopies{directory: s.directory},
+		copiesLock: semaphore.NewWeighted(1),
 	}
 	s.committer = newCommitter(s.table)
 	s.reader = &reader{s.table}
@@ -127,19 +128,23 @@ func Open(config Config) (*Store, error) {
 		s.directoryLock, err = config.FS.Lock(s.directory.getPath("LOCK"))
 	}
 	if err == nil {
-		if err = files.loadDirectory(); err != nil {
-			err = errors.Join(err, s.table.closeHandles(), s.directoryLock.Close())
+		if s.loadErr = files.loadDirectory(); s.loadErr != nil && !fileio.IsMediaError(s.loadErr) {
+			err = errors.Join(s.loadErr, s.directoryLock.Close())
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open log store %s: %w", config.Directory, err)
+		return nil, fmt.Errorf("open log store: %w", err)
 	}
 	s.metrics = newMetrics(config.Registerer, s)
-	s.workers.Go((&allocator{fileTable: s.table, committer: s.committer, lastFileNumber: files.lastFileNumber}).run)
-	s.workers.Go(s.maintainer.runRelocator)
-	s.workers.Go(s.maintainer.runFileReplacer)
-	s.workers.Go(s.monitor.run)
-	s.workers.Go(files.reloadUndecidedFiles)
+	s.workers.Go(func() {
+		if files.waitUntilLoaded() {
+			s.workers.Go((&allocator{fileTable: s.table, committer: s.committer, lastFileNumber: files.lastFileNumber}).run)
+			s.workers.Go(s.maintainer.runRelocator)
+			s.workers.Go(s.maintainer.runFileReplacer)
+			s.workers.Go(s.monitor.run)
+			files.reloadUndecidedFiles()
+		}
+	})
 	return s, nil
 }
 

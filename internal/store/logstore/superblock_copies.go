@@ -22,12 +22,14 @@ type superblockCopies struct {
 	isCurrent bool
 	// firstIndex is the copy to write first: one that is damaged or older, so that a torn write leaves a valid one.
 	firstIndex int
+	// isUnreadable marks the copies whose last read gave an I/O error. An overwrite need not repair those.
+	isUnreadable [len(superblockNames)]bool
 }
 
 // readCopy returns ErrCorrupt for a missing copy too.
 func (c *superblockCopies) readCopy(index int, mustSync bool) (superblock, error) {
 	encoded, err := c.readSmallFile(superblockNames[index], mustSync)
-	if errors.Is(err, fs.ErrNotExist) {
+	if c.isUnreadable[index] = fileio.IsMediaError(err); errors.Is(err, fs.ErrNotExist) {
 		return superblock{}, ErrCorrupt
 	} else if err != nil {
 		return superblock{}, err
@@ -45,7 +47,7 @@ func (c *superblockCopies) load() error {
 			c.stored, c.firstIndex = decoded, (index+1)%len(superblockNames)
 		case err == nil || errors.Is(err, ErrCorrupt):
 		case fileio.IsMediaError(err):
-			readErr = fmt.Errorf("read %s: %w; repair the disk, or delete that file to count this node's log records as lost", name, err)
+			readErr = fmt.Errorf("read %s: %w; repair the disk", name, err)
 		default:
 			return fmt.Errorf("read %s: %w", name, err)
 		}
@@ -75,7 +77,7 @@ func (c *superblockCopies) write(next superblock, minFileCount int) error {
 	wasCurrent, encoded := c.isCurrent, next.encode(minFileCount)
 	c.stored, c.isCurrent = next, false
 	for range superblockNames {
-		if err := c.writeCopy(superblockNames[c.firstIndex], slices.Clone(encoded), wasCurrent); err != nil {
+		if err := c.writeCopy(c.firstIndex, slices.Clone(encoded), wasCurrent); err != nil {
 			return fmt.Errorf("write %s: %w", superblockNames[c.firstIndex], err)
 		}
 		c.firstIndex = (c.firstIndex + 1) % len(superblockNames)
@@ -85,8 +87,12 @@ func (c *superblockCopies) write(next superblock, minFileCount int) error {
 }
 
 // writeCopy needs no space unless the copy is missing, grows, or has a sector that cannot be written.
-func (c *superblockCopies) writeCopy(name string, encoded []byte, isNameSynced bool) error {
-	path := c.getPath(name)
+func (c *superblockCopies) writeCopy(index int, encoded []byte, isNameSynced bool) error {
+	path := c.getPath(superblockNames[index])
+	if c.isUnreadable[index] && fileio.ReplaceFile(c.fileSystem, path, slices.Clone(encoded)) == nil {
+		c.isUnreadable[index] = false
+		return nil
+	}
 	if _, err := c.fileSystem.Stat(path); err != nil {
 		return errors.Join(c.restoreDirectory(), fileio.ReplaceFile(c.fileSystem, path, encoded))
 	}

@@ -68,13 +68,39 @@ func TestUnreadableFileDoesNotAffectLaterBoots(t *testing.T) {
 	})
 }
 
-func TestStartWithoutAReadableSuperblockFailsAndChangesNothing(t *testing.T) {
+func TestStoreAnswersNothingUntilItHasReadTheSuperblock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := createUsedDisk(t)
-		failing, _ := failReads(disk, testDirectory)
-		_, err := Open(Config{FS: failing, Directory: testDirectory, Boot: firstBoot + 1})
-		require.ErrorContains(t, err, "repair the disk")
-		require.Equal(t, intactState, openStore(t, disk, firstBoot+2).sealAndVerify(testSegment))
+		failing, isFailing := failReads(disk, testDirectory)
+		require.NoError(t, openStore(t, failing, firstBoot+1).Close())
+		store := openStore(t, failing, firstBoot+2)
+		time.Sleep(2 * badSectorTimeout)
+		_, sealErr := store.Seal(t.Context(), testSegment, firstBoot)
+		_, readErr := store.ReadBatches(testSegment, 1, 2, 1)
+		_, summaryErr := store.ReadSummaries(testSegment, 1, 2, 1)
+		for _, err := range []error{
+			sealErr, readErr, summaryErr, store.GetFailure(), store.EraseDiscarded(t.Context()), store.Scrub(t.Context()), store.CheckUnreadableFiles(),
+			store.OpenSegment(t.Context(), testVolume, otherSegment), store.CopyBatches(t.Context(), testVolume, otherSegment, []Batch{newBatch(1, 1)}),
+		} {
+			require.ErrorContains(t, err, "repair the disk")
+		}
+		isFailing.Store(false)
+		time.Sleep(replacementTimeout)
+		require.NoError(t, store.GetFailure())
+		require.NoError(t, store.OpenSegment(t.Context(), testVolume, otherSegment))
+		store.requireRunAfterRestart(Run{1, 3, 3})
+	})
+}
+
+func TestBadSectorsInBothSuperblockCopiesBecomeALoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failing, _ := failReads(createUsedDisk(t), getSuperblockPath(0), getSuperblockPath(1))
+		store := openStore(t, failing, firstBoot+1)
+		time.Sleep(badSectorTimeout - replacementTimeout)
+		require.Error(t, store.GetFailure())
+		time.Sleep(2 * replacementTimeout)
+		require.Equal(t, SealState{Runs: intactState.Runs, Integrity: IntegrityLost}, store.sealAndVerify(testSegment))
+		require.NoError(t, store.OpenSegment(t.Context(), testVolume, otherSegment))
 	})
 }
 
