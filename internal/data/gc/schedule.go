@@ -15,6 +15,12 @@ const (
 	// checksPerInterval is also the factor by which a nearly full store shortens the interval.
 	checksPerInterval = 10
 	maxCheckInterval  = 10 * time.Second
+	// fastCheckInterval applies while the pool would be full within Config.Interval.
+	fastCheckInterval = 2 * time.Second
+	// The fill rate is a peak that decays with the time constant rateWindow, because a cycle hides the writes beside it.
+	rateWindow = time.Minute
+	// minFillRate, in bytes per second, ends the urgency of a pool that stays full.
+	minFillRate = 64 << 10
 	// idleRatio limits automatic cycles to a quarter of the time, unless the pool is about to fill.
 	idleRatio = 3
 	// A cycle is urgent if the pool will be full within urgencyFactor times the time that the last one took.
@@ -36,24 +42,28 @@ const MaxIdleInterval = 24 * time.Hour
 
 // schedule is the coordinator's memory between two checks.
 type schedule struct {
-	sampleTime  time.Time
-	sampleLevel space.Level
-	// isUrgent is the result of the last check.
-	isUrgent bool
+	sampleTime     time.Time
+	sampleLevel    space.Level
+	bytesPerSecond float64
+	// isFillingFast and isUrgent are the results of the last check.
+	isFillingFast, isUrgent bool
 	// nextRootsTime limits how often the roots are listed.
 	nextRootsTime time.Time
 }
 
-// projectFillSeconds returns the time until the pool is full at the rate since the previous call, or infinity.
+// projectFillSeconds returns the time until the pool is full, or infinity.
 func (s *schedule) projectFillSeconds(level space.Level, now time.Time) float64 {
-	previous, elapsed := s.sampleLevel, now.Sub(s.sampleTime)
+	previous, seconds := s.sampleLevel, now.Sub(s.sampleTime).Seconds()
 	s.sampleLevel, s.sampleTime = level, now
-	// Other programs can take free space too, but no cycle returns that.
-	addedBytes := getStoredBytes(level) - getStoredBytes(previous)
-	if !level.IsKnown || !previous.IsKnown || addedBytes <= 0 {
+	s.bytesPerSecond *= math.Exp(-seconds / rateWindow.Seconds())
+	if level.IsKnown && previous.IsKnown && seconds > 0 {
+		// Other programs can take free space too, but no cycle returns that.
+		s.bytesPerSecond = max(s.bytesPerSecond, float64(getStoredBytes(level)-getStoredBytes(previous))/seconds)
+	}
+	if !level.IsKnown || s.bytesPerSecond < minFillRate {
 		return math.Inf(1)
 	}
-	return float64(level.FreeBytes) / float64(addedBytes) * elapsed.Seconds()
+	return float64(level.FreeBytes) / s.bytesPerSecond
 }
 
 func getStoredBytes(level space.Level) int64 { return level.CapacityBytes - level.FreeBytes }
@@ -70,6 +80,9 @@ func computeOverhead(level space.Level, roots catalog.Roots) float64 {
 }
 
 func (c *coordinator) getCheckInterval() time.Duration {
+	if c.schedule.isFillingFast {
+		return min(c.config.Interval/checksPerInterval, fastCheckInterval)
+	}
 	return min(c.config.Interval/checksPerInterval, maxCheckInterval)
 }
 
@@ -89,13 +102,14 @@ func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
 	now, level := time.Now(), c.config.GetLevel()
 	elapsed, interval := now.Sub(last.EndTime.Time()).Abs(), max(c.config.Interval, idleRatio*last.Duration)
 	// The next cycle has the writes since the last one to walk and sweep, so it may take as long as they took.
-	horizon := max(urgencyFactor*(last.Duration+c.getCheckInterval()), min(elapsed, interval))
-	c.schedule.isUrgent = c.schedule.projectFillSeconds(level, now) < horizon.Seconds()
+	horizon := max(urgencyFactor*(last.Duration+maxCheckInterval), min(elapsed, interval))
+	fillSeconds := c.schedule.projectFillSeconds(level, now)
+	c.schedule.isFillingFast, c.schedule.isUrgent = fillSeconds < c.config.Interval.Seconds(), fillSeconds < horizon.Seconds()
 	isNearlyFull := c.config.Store.GetUsage().NearlyFull // Placement fills all nodes evenly.
 	if isNearlyFull {
 		interval /= checksPerInterval
 	}
-	if !c.schedule.isUrgent && (elapsed < interval || now.Before(c.schedule.nextRootsTime)) {
+	if elapsed < min(interval, fastCheckInterval) || !c.schedule.isUrgent && (elapsed < interval || now.Before(c.schedule.nextRootsTime)) {
 		return false, nil
 	}
 	awaitsGarbage := last.Duration >= minCostlyDuration && last.Overhead > 0 && level.IsKnown && !c.schedule.isUrgent && !isNearlyFull
