@@ -208,3 +208,19 @@ func TestWordOfAPeerRemovesNoRestoredVolume(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoreKeepsTheCopyOfAMoveWithThePairingsCredential(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, _ *testCluster) {
+		backup := a.createBackup()
+		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b", KeepsCopy: true})
+		require.NoError(m.t, err)
+		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		require.NoError(m.t, err)
+		m.waitUntilSettled()
+		a.crashAndRestore(backup)
+		m.waitUntilSettled()
+		owners, renamed := m.listCopies()
+		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
+		m.requireExactHistory(renamed[0], 1)
+	})
+}
