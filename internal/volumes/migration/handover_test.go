@@ -2,6 +2,8 @@ package migration
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -222,5 +224,28 @@ func TestRestoreKeepsTheCopyOfAMoveWithThePairingsCredential(t *testing.T) {
 		owners, renamed := m.listCopies()
 		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
 		m.requireExactHistory(renamed[0], 1)
+	})
+}
+
+func TestDestinationWithoutRecordsRefusesNoVolumeThatItHasPassedOn(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		a, b := r.getCluster('a'), r.getCluster('b')
+		suspendRemoval := func(ctx context.Context, writes []catalog.Write) {
+			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return write.Value == nil && strings.HasPrefix(write.Key, "volume/") }) {
+				<-ctx.Done()
+			}
+		}
+		for _, node := range a.nodes.ListNodes() { // Cluster a does not apply the outcome.
+			node.CatalogStore.SetBeforeCommit(suspendRemoval)
+		}
+		ctx, interruptCommand := context.WithTimeout(r.ctx, 10*time.Second)
+		defer interruptCommand()
+		require.Error(r.t, moveVolume(ctx, a.Service, "b"))
+		require.NoError(r.t, moveVolume(r.ctx, b.Service, "c"))
+		r.losingCluster = "b"
+		r.restoreGroups("b")
+		owners, _ := r.listCopies()
+		require.Len(r.t, owners, 1)
+		require.Equal(r.t, "c", owners[0].cluster.name)
 	})
 }
