@@ -1,5 +1,7 @@
 # Owners of volumes after a catalog restore
 
+Reversed by [Ownership is recorded](handover-records.md).
+
 ## Problem
 
 A restored source removed every volume that a peer had ever imported. One that had moved away and back was then in no cluster, and so was

@@ -1,5 +1,7 @@
 # A restored chain through 0.2.0 lost snapshots
 
+Closed by the [handover records](../handover-records.md), which have the snapshots of every move.
+
 Found by a model testing the [fix for such chains](chain-through-previous-release-is-lost.md). With 1 Gbit/s from a to b and 1 Mbit/s from b to c, cluster c lost the three snapshots that a had taken since its backup, although a had recorded their roots. With two slow links, c verifies them before b releases a.
 
 **Cause.** `cluster restore` replaced each voter's record of the move by one from its replica, without the roots. The package's fixture omitted that step.

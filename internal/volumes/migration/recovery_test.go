@@ -35,17 +35,32 @@ func TestRestoreRecoversAnArrivalFromAnUnpairedSource(t *testing.T) {
 }
 
 func TestRestoreRenamesAVolumeThatMovedToAFormerPeer(t *testing.T) {
-	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-		backup := a.createBackup()
-		m.moveAndSettle(a, "b")
-		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
-		a.crashAndRestore(backup)
-		require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
-		m.waitUntilSettled()
-		owners, renamed := m.listCopies()
-		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
-		require.Equal(m.t, "b", owners[0].cluster.name)
-	})
+	for name, test := range map[string]struct {
+		move       func(*volumeModel, *testCluster, string)
+		isReplaced bool
+	}{
+		"unpaired":                          {(*volumeModel).moveAndSettle, false},
+		"replaced":                          {(*volumeModel).moveAndSettle, true},
+		"replaced, without a peer identity": {(*volumeModel).moveWithoutPeerIdentity, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+				backup := a.createBackup()
+				test.move(m, a, "b")
+				require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+				if a.crashAndRestore(backup); test.isReplaced {
+					m.pairClusters(a, m.startCluster(&testCluster{name: "b"}))
+				} else {
+					require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+				}
+				m.waitUntilSettled()
+				owners, renamed := m.listCopies()
+				require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
+				require.Same(m.t, b, owners[0].cluster)
+				m.requireExactHistory(renamed[0], 1)
+			})
+		})
+	}
 }
 
 func TestOlderCopyNeverReplacesAPurgedOwner(t *testing.T) {

@@ -72,20 +72,6 @@ func TestSimultaneousRestoresKeepTheLastArrival(t *testing.T) {
 	}
 }
 
-func TestRestoreDistinguishesAFormerPeerFromItsReplacement(t *testing.T) {
-	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-		backup := a.createBackup()
-		m.moveAndSettle(a, "b")
-		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
-		a.crashAndRestore(backup)
-		m.pairClusters(a, m.startCluster(&testCluster{name: "b"}))
-		m.waitUntilSettled()
-		owners, renamed := m.listCopies()
-		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
-		require.Same(m.t, b, owners[0].cluster)
-	})
-}
-
 func TestSimultaneousRestoresKeepAChainOfUnhydratedMoves(t *testing.T) {
 	for _, test := range []struct {
 		route, restoredNames string
@@ -130,21 +116,6 @@ func TestSimultaneousRestoresKeepAChainOfUnhydratedMoves(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRestoreRenamesAVolumeThatLeftWithoutAPeerIdentity(t *testing.T) {
-	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-		backup := a.createBackup()
-		m.moveWithoutPeerIdentity(a, "b")
-		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
-		a.crashAndRestore(backup)
-		m.pairClusters(a, m.startCluster(&testCluster{name: "b"}))
-		m.waitUntilSettled()
-		owners, renamed := m.listCopies()
-		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
-		require.Same(m.t, b, owners[0].cluster)
-		m.requireExactHistory(renamed[0], 1)
-	})
 }
 
 func TestSimultaneousRestoresKeepTheNameOfAVolumeThatLeftWithoutAPeerIdentity(t *testing.T) {
