@@ -35,6 +35,9 @@ type model struct {
 	// baseRoot was the root at the GC floor baseFloor.
 	baseRoot  block.Hash
 	baseFloor id.Generation
+	extended  extendedRoot
+	// rewriteCount counts the expiries and clones.
+	rewriteCount int
 }
 
 func TestIndexMatchesModel(t *testing.T) {
@@ -60,6 +63,7 @@ func TestIndexMatchesModel(t *testing.T) {
 			"expire":         m.expireRange,
 			"collect":        m.checkWalk,
 			"walk since":     m.checkWalkSince,
+			"extension":      m.checkExtension,
 			"diff":           m.checkDiff,
 			"history":        m.checkHistory,
 			"remote lookup":  m.checkRemoteLookup,
@@ -152,6 +156,7 @@ func (m *model) publishWithAnyReserve(change Change) {
 }
 
 func (m *model) switchToClone(t *rapid.T) {
+	m.rewriteCount++
 	instant, sourceRoot, expected := m.selectInstant(), m.index.GetRoot(), m.getRetainedData()
 	view := m.getViewAt(instant)
 	image, sizeBytes := m.getState(instant)
@@ -178,6 +183,7 @@ func (m *model) raiseHorizon(t *rapid.T) {
 
 // expireRange replaces the steps of a range with their result. The range may start before the horizon, and end after the last step.
 func (m *model) expireRange(t *rapid.T) {
+	m.rewriteCount++
 	from := m.selectInstant() - 2
 	to := from + 1 + clock.Timestamp(m.random.IntN(rapid.SampledFrom([]int{3, 30, 600}).Draw(t, "maxLength")))
 	image, sizeBytes := m.getState(to)

@@ -9,6 +9,9 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 )
 
+// maxRecordCount keeps the positions in a forged timeline from overflowing.
+const maxRecordCount = 1 << 48
+
 // summary holds the totals of consecutive records.
 type summary struct {
 	firstTime, lastTime          clock.Timestamp
@@ -106,7 +109,7 @@ func (d *decoder) readTimelineNode() timelineNode {
 		children[i] = timelineRef{
 			summary: summary{
 				firstTime: readTime(), lastTime: readTime(),
-				recordCount: d.readUvarint(), checkpointCount: d.readUvarint(),
+				recordCount: d.readBounded("record count", maxRecordCount), checkpointCount: d.readUvarint(),
 				writeCount: d.readUvarint(), overwriteCount: d.readUvarint(), incompressibleCount: d.readUvarint(),
 				storedBytes: d.readUvarint(), zeroedBlocks: d.readUvarint(),
 			},

@@ -12,7 +12,7 @@ import (
 // walkCacheBytes limits the private cache of one walk, which holds inner pages.
 const walkCacheBytes = 8 << 20
 
-// maxVisitedSubtreeCount limits the timeline pages that a Walker remembers, to about 20 MiB.
+// maxVisitedSubtreeCount limits the timeline pages that a Walker remembers, to about 40 MiB.
 const maxVisitedSubtreeCount = 1 << 18
 
 // Walker walks several roots, so that the union of its visits covers them all.
@@ -31,16 +31,24 @@ type Walker struct {
 	// visitedImage is the last state whose data blocks were all visited.
 	visitedImage *View
 	// visitedSubtrees are timeline pages whose records were all visited with their data. The roots of one volume share most.
-	visitedSubtrees map[block.Hash]struct{}
+	// A forged reference that repeats only the hash is not among them.
+	visitedSubtrees map[timelineRef]struct{}
+	// isValidating is set during ValidateSince, which has yet to read unreadLeaves.
+	isValidating bool
+	unreadLeaves []runRef
 	// base is set during WalkSince, until its levels are adopted.
 	base *baseLevels
+	// sharedSubtrees is set during WalkSince, to the timeline pages that the base covers.
+	sharedSubtrees map[timelineRef]bool
+	// unreadBase is set during WalkSince while its state at the horizon, which is also that of the walked root, stands for visitedImage.
+	unreadBase *rootPage
 }
 
 // NewWalker returns a Walker that calls visitPage and, unless it is nil, visitData.
 // Both are called serially, and may see a hash more than once.
 func (s *Store) NewWalker(reader Reader, visitPage, visitData func(block.Hash)) *Walker {
 	pages := pageReader{store: s, source: reader, cache: newPageCache(walkCacheBytes), getOptions: s.getOptions}
-	return &Walker{pageReader: pages, visitPage: visitPage, visitData: visitData, visitedSubtrees: map[block.Hash]struct{}{}}
+	return &Walker{pageReader: pages, visitPage: visitPage, visitData: visitData, visitedSubtrees: map[timelineRef]struct{}{}}
 }
 
 // Walk visits every page reachable from root, and exactly the data blocks that some
@@ -76,7 +84,7 @@ func (w *Walker) walkHistory(ctx context.Context, root *rootPage) error {
 	if err := w.walkCheckpoint(ctx, &root.origin); err != nil {
 		return err
 	}
-	if w.visitData != nil {
+	if w.visitData != nil && w.unreadBase == nil {
 		view, err := w.readViewAt(ctx, root, root.earliestTime)
 		if err != nil {
 			return err
@@ -102,11 +110,11 @@ func (w *Walker) walkHistory(ctx context.Context, root *rootPage) error {
 
 // visitSubtree visits the page of ref, unless an earlier root has covered the whole subtree.
 func (w *Walker) visitSubtree(ref *timelineRef, horizon clock.Timestamp) (isNew bool) {
-	if _, isVisited := w.visitedSubtrees[ref.hash]; isVisited {
+	if _, isVisited := w.visitedSubtrees[*ref]; isVisited || w.sharedSubtrees[*ref] {
 		return false
 	}
 	if ref.firstTime > horizon && len(w.visitedSubtrees) < maxVisitedSubtreeCount {
-		w.visitedSubtrees[ref.hash] = struct{}{}
+		w.visitedSubtrees[*ref] = struct{}{}
 	}
 	w.visitPage(ref.hash)
 	return true
@@ -169,6 +177,9 @@ func (w *Walker) walkImage(ctx context.Context, view *View) error {
 		}
 		return true
 	}
+	if err := w.readBaseImage(ctx); err != nil {
+		return err
+	}
 	previous := w.visitedImage
 	if w.visitedImage = view; previous == nil {
 		return view.scanData(ctx, span{0, maxBlockIndex}, visitExtents)
@@ -183,7 +194,7 @@ func (w *Walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {
 		w.visitPage(records.root)
 		visitSubtree := func(ref *timelineRef) bool {
 			w.visitPage(ref.hash)
-			return ref.height > 0
+			return ref.height > 0 || w.isValidating
 		}
 		if err := w.traverseRange(ctx, records, visitSubtree, func(*record) {}); err != nil {
 			return err
@@ -208,7 +219,7 @@ func (w *Walker) walkRun(ctx context.Context, ref runRef, visited []runRef) erro
 		return err
 	}
 	if w.visitPage(ref.hash); ref.height == 0 {
-		return nil
+		return w.validateLeaf(ctx, ref)
 	}
 	if visited, err = w.descendToHeight(ctx, visited, ref.span, ref.height-1); err != nil {
 		return err

@@ -25,23 +25,47 @@ func (w *Walker) WalkSince(ctx context.Context, base, root block.Hash) error {
 	}
 	return w.walkRoot(ctx, root, func(ctx context.Context, current *rootPage) error {
 		earlier, err := w.readRootPage(ctx, base)
-		if err == nil {
-			err = w.markSharedSubtrees(ctx, earlier.timeline, current.timeline, earlier.earliestTime)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			err = w.markSharedSubtrees(ctx, earlier.events, current.events, earlier.earliestTime)
+		w.sharedSubtrees = map[timelineRef]bool{}
+		defer func() { w.base, w.unreadBase, w.sharedSubtrees = nil, nil, nil }()
+		isCovered := func(ref timelineRef) bool {
+			return ref.firstTime > earlier.earliestTime || current.earliestTime >= earlier.earliestTime
+		}
+		if err = w.markSharedSubtrees(ctx, earlier.timeline, current.timeline, isCovered); err == nil {
+			err = w.markSharedSubtrees(ctx, earlier.events, current.events, isCovered)
 		}
 		if err == nil && w.visitData != nil {
-			w.visitedImage, err = w.readViewAt(ctx, earlier, earlier.earliestTime)
+			err = w.adoptBaseImage(ctx, earlier, current)
 		}
 		if err != nil {
 			return err
 		}
 		w.visitedLevels = earlier.origin.levels
 		w.base = &baseLevels{levels: earlier.live.levels, switchTime: current.earliestTime/2 + earlier.timeline.summarize().lastTime/2}
-		defer func() { w.base = nil }()
 		return w.walkHistory(ctx, current)
 	})
+}
+
+// adoptBaseImage makes the state at the horizon of earlier the visited one. Between two trims that of current is the same, and
+// only a restore needs the replay.
+func (w *Walker) adoptBaseImage(ctx context.Context, earlier, current *rootPage) error {
+	w.unreadBase = earlier
+	if earlier.earliestTime == current.earliestTime {
+		if isSame, err := w.hasSamePrefix(ctx, earlier, current, current.earliestTime); isSame || err != nil {
+			return err
+		}
+	}
+	return w.readBaseImage(ctx)
+}
+
+func (w *Walker) readBaseImage(ctx context.Context) (err error) {
+	if base := w.unreadBase; base != nil {
+		w.unreadBase = nil
+		w.visitedImage, err = w.readViewAt(ctx, base, base.earliestTime)
+	}
+	return err
 }
 
 // adoptBaseLevels precedes the walk of a checkpoint of that time.
@@ -51,23 +75,21 @@ func (w *Walker) adoptBaseLevels(time clock.Timestamp) {
 	}
 }
 
-// markSharedSubtrees descends both timelines where they differ. It marks the subtrees that both have after the horizon of earlier.
-func (w *Walker) markSharedSubtrees(ctx context.Context, earlier, current timelineNode, horizon clock.Timestamp) (err error) {
+// markSharedSubtrees descends both timelines where they differ. It marks the subtrees that both have,
+// if isCovered reports that earlier retains all of their data that current does.
+func (w *Walker) markSharedSubtrees(ctx context.Context, earlier, current timelineNode, isCovered func(timelineRef) bool) (err error) {
 	earlierRefs, currentRefs := slices.Clone(earlier.children), slices.Clone(current.children)
 	for err == nil && len(earlierRefs) > 0 && len(currentRefs) > 0 && len(earlierRefs)+len(currentRefs) <= maxComparedSubtreeCount {
-		isInEarlier, height := make(map[block.Hash]bool, len(earlierRefs)), uint8(0)
+		isInEarlier, height := make(map[timelineRef]bool, len(earlierRefs)), uint8(0)
 		for _, ref := range earlierRefs {
-			isInEarlier[ref.hash] = true
+			isInEarlier[ref] = true
 		}
 		for _, ref := range currentRefs {
-			if isInEarlier[ref.hash] && ref.firstTime > horizon {
-				w.visitedSubtrees[ref.hash] = struct{}{}
+			if isInEarlier[ref] && isCovered(ref) {
+				w.sharedSubtrees[ref] = true
 			}
 		}
-		isVisited := func(ref timelineRef) bool {
-			_, exists := w.visitedSubtrees[ref.hash]
-			return exists
-		}
+		isVisited := func(ref timelineRef) bool { return w.sharedSubtrees[ref] }
 		earlierRefs, currentRefs = slices.DeleteFunc(earlierRefs, isVisited), slices.DeleteFunc(currentRefs, isVisited)
 		for _, ref := range slices.Concat(earlierRefs, currentRefs) {
 			height = max(height, ref.height)

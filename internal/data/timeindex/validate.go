@@ -1,0 +1,76 @@
+package timeindex
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
+)
+
+// maxReplayCount bounds the memory that a reader of a validated root needs. It is 64 checkpoint intervals.
+const maxReplayCount = 1 << 22
+
+// ValidateSince is WalkSince for a root from an untrusted writer. It also reads every page that it visits, so it returns
+// ErrCorruptPage for a root that a later walk would fail on, or that has a record after end. base must have passed it.
+func (w *Walker) ValidateSince(ctx context.Context, base, root block.Hash, end clock.Timestamp) error {
+	page, err := w.readRootPage(ctx, root)
+	if err != nil {
+		return err
+	}
+	if lastTime := page.timeline.summarize().lastTime; max(lastTime, page.earliestTime) > end {
+		return fmt.Errorf("%w: root %s has history from %s to %s, expected none after %s", ErrCorruptPage, root, page.earliestTime, lastTime, end)
+	}
+	if err := w.validateRoot(ctx, page); err != nil {
+		return err
+	}
+	w.isValidating = true
+	defer func() { w.isValidating, w.unreadLeaves = false, nil }()
+	if err := w.WalkSince(ctx, base, root); err != nil {
+		return err
+	}
+	return w.readLeaves(ctx)
+}
+
+// validateRoot checks what the parsers of single pages cannot: the order of the parts, and the replays that every reader does.
+func (r pageReader) validateRoot(ctx context.Context, root *rootPage) error {
+	for _, node := range []timelineNode{root.timeline, root.events} {
+		if len(node.children) > 0 && len(node.records) > 0 && node.records[0].time < node.children[len(node.children)-1].lastTime {
+			return fmt.Errorf("%w: the records of a root page start at %s, before the end of its subtrees", ErrCorruptPage, node.records[0].time)
+		}
+	}
+	if total := root.timeline.summarize().recordCount; root.tailCount > total {
+		return fmt.Errorf("%w: a root has a tail of %d records, and %d records in all", ErrCorruptPage, root.tailCount, total)
+	}
+	base, start, startErr := r.findReplayStart(ctx, root, root.earliestTime)
+	end, _, endErr := r.countRecordsThrough(ctx, root.timeline, root.earliestTime)
+	if err := cmp.Or(startErr, endErr); err != nil {
+		return err
+	}
+	return cmp.Or(checkReplayLength(base, end-start), checkReplayLength(&root.live, root.tailCount))
+}
+
+func checkReplayLength(base *checkpoint, recordCount uint64) error {
+	if recordCount += countRangeRecords(base.ranges); recordCount > maxReplayCount {
+		return fmt.Errorf("%w: a state needs a replay of %d records, the limit is %d", ErrCorruptPage, recordCount, maxReplayCount)
+	}
+	return nil
+}
+
+// validateLeaf reads the leaves of runs in batches, because each read may be a round trip to another cluster.
+func (w *Walker) validateLeaf(ctx context.Context, ref runRef) error {
+	if !w.isValidating {
+		return nil
+	}
+	if w.unreadLeaves = append(w.unreadLeaves, ref); len(w.unreadLeaves) < w.store.geometry.windowLeafCount {
+		return nil
+	}
+	return w.readLeaves(ctx)
+}
+
+func (w *Walker) readLeaves(ctx context.Context) error {
+	_, err := w.readRunPages(ctx, w.unreadLeaves)
+	w.unreadLeaves = w.unreadLeaves[:0]
+	return err
+}
