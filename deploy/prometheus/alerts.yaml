@@ -190,6 +190,32 @@ groups:
           description: >-
             {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
             Run `varve volume history --all --cluster {{ $cluster }}` to see the cause.
+      - alert: VarveStandbyLagging
+        expr: max by (job) (varve_cluster_standby_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A standby of {{ $labels.job }} is {{ $value | humanizeDuration }} behind"
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve standby list --cluster {{ $cluster }}`, and check the link.
+      - alert: VarveStandbyFailed
+        expr: max by (job) (varve_cluster_failed_standbys) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} standbys of {{ $labels.job }} do not follow their source"
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve standby list --cluster {{ $cluster }}` to see the cause.
+      - alert: VarveStandbyHistoryChanged
+        expr: max by (job) (varve_cluster_guarded_standbys) > (max by (job) (max_over_time(varve_cluster_guarded_standbys[1h] offset 1h)) or 0 * max by (job) (varve_cluster_guarded_standbys))
+        labels: {severity: critical}
+        annotations:
+          summary: "The source has changed the history of {{ $value }} standbys of {{ $labels.job }}"
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve standby list --cluster {{ $cluster }}`. Unless an administrator has expired history or restored a catalog, the source may be compromised.
       - alert: VarveClockBoundHigh
         expr: varve_clock_error_bound_seconds > 0.1 and varve_node_ready == 1
         for: 10m

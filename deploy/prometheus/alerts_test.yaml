@@ -45,3 +45,30 @@ tests:
             exp_annotations:
               summary: 1 volumes of east have lost acknowledged writes and serve no I/O
               description: Run `varve cluster status --cluster NAME`, which names the volumes and the next step.
+
+  - name: A standby alerts when it lags or fails, and for an hour after a new guard
+    interval: 1m
+    input_series:
+      - {series: 'varve_cluster_standby_lag_seconds{job="west", instance="w1"}', values: 2 120x10}
+      - {series: 'varve_cluster_failed_standbys{job="west", instance="w1"}', values: 0 2x10}
+      - {series: 'varve_cluster_guarded_standbys{job="west", instance="w1"}', values: 0 1x100}
+    alert_rule_test:
+      - {alertname: VarveStandbyLagging, eval_time: 3m}
+      - alertname: VarveStandbyLagging
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {job: west, severity: warning}
+            exp_annotations: {summary: A standby of west is 2m 0s behind, description: "Run `varve standby list --cluster NAME`, and check the link."}
+      - alertname: VarveStandbyFailed
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {job: west, severity: warning}
+            exp_annotations: {summary: 2 standbys of west do not follow their source, description: Run `varve standby list --cluster NAME` to see the cause.}
+      - alertname: VarveStandbyHistoryChanged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: west, severity: critical}
+            exp_annotations:
+              summary: The source has changed the history of 1 standbys of west
+              description: Run `varve standby list --cluster NAME`. Unless an administrator has expired history or restored a catalog, the source may be compromised.
+      - {alertname: VarveStandbyHistoryChanged, eval_time: 90m}

@@ -246,8 +246,16 @@ type ClusterStatus struct {
 	WritesRefused bool `protobuf:"varint,25,opt,name=writes_refused,json=writesRefused,proto3" json:"writes_refused,omitempty"`
 	// The volumes with an open finding of possible encryption, earliest first. A warning summarizes them.
 	PossiblyEncryptedVolumes []string `protobuf:"bytes,31,rep,name=possibly_encrypted_volumes,json=possiblyEncryptedVolumes,proto3" json:"possibly_encrypted_volumes,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The standbys in this cluster and those of its volumes.
+	StandbyCount uint64 `protobuf:"varint,40,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
+	// The largest lag among those whose first copy is complete.
+	MaxStandbyLagSeconds float64 `protobuf:"fixed64,41,opt,name=max_standby_lag_seconds,json=maxStandbyLagSeconds,proto3" json:"max_standby_lag_seconds,omitempty"`
+	// Those that are interrupted, blocked or stopped.
+	FailedStandbyCount uint64 `protobuf:"varint,42,opt,name=failed_standby_count,json=failedStandbyCount,proto3" json:"failed_standby_count,omitempty"`
+	// Those that keep history that their source has changed.
+	GuardedStandbyCount uint64 `protobuf:"varint,43,opt,name=guarded_standby_count,json=guardedStandbyCount,proto3" json:"guarded_standby_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -439,6 +447,34 @@ func (x *ClusterStatus) GetPossiblyEncryptedVolumes() []string {
 		return x.PossiblyEncryptedVolumes
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetStandbyCount() uint64 {
+	if x != nil {
+		return x.StandbyCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetMaxStandbyLagSeconds() float64 {
+	if x != nil {
+		return x.MaxStandbyLagSeconds
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetFailedStandbyCount() uint64 {
+	if x != nil {
+		return x.FailedStandbyCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetGuardedStandbyCount() uint64 {
+	if x != nil {
+		return x.GuardedStandbyCount
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -1220,7 +1256,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tendpoints\x18\x06 \x03(\tR\tendpoints\x128\n" +
 	"\x18remaining_endpoint_count\x18\a \x01(\x04R\x16remainingEndpointCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xd7\a\n" +
+	"\x10GetStatusRequest\"\x99\t\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x1a\n" +
@@ -1246,7 +1282,11 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x13 \x01(\x04R\x0eclusterVersion\x12\x1b\n" +
 	"\tlog_bytes\x18\x18 \x01(\x04R\blogBytes\x12%\n" +
 	"\x0ewrites_refused\x18\x19 \x01(\bR\rwritesRefused\x12<\n" +
-	"\x1apossibly_encrypted_volumes\x18\x1f \x03(\tR\x18possiblyEncryptedVolumes\"\xf6\x04\n" +
+	"\x1apossibly_encrypted_volumes\x18\x1f \x03(\tR\x18possiblyEncryptedVolumes\x12#\n" +
+	"\rstandby_count\x18( \x01(\x04R\fstandbyCount\x125\n" +
+	"\x17max_standby_lag_seconds\x18) \x01(\x01R\x14maxStandbyLagSeconds\x120\n" +
+	"\x14failed_standby_count\x18* \x01(\x04R\x12failedStandbyCount\x122\n" +
+	"\x15guarded_standby_count\x18+ \x01(\x04R\x13guardedStandbyCount\"\xf6\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

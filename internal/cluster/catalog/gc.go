@@ -29,8 +29,13 @@ type Roots struct {
 
 // GetSweepLimit returns the lowest stamp that the cycle of generation must not delete.
 func (r Roots) GetSweepLimit(generation id.Generation) id.Generation {
-	if slices.ContainsFunc(r.Pins, func(pin Pin) bool { return pin.Purpose == PinAllBlocks }) {
-		return 0
+	for _, pin := range r.Pins {
+		if pin.Purpose == PinAllBlocks {
+			return 0
+		}
+		if pin.GCHold != nil {
+			generation = min(generation, pin.GCHold.Generation)
+		}
 	}
 	for _, volume := range r.Volumes {
 		if volume.GCHold != nil && !defect.IsEnabled(defect.IgnoreGCHolds) {

@@ -25,6 +25,9 @@ const (
 	PinBackup   PinPurpose = "backup"
 	PinImport   PinPurpose = "import"
 	PinHeat     PinPurpose = "heat"
+	// PinStandby is a head, a guard or the GC hold of a standby in this cluster. PinStandbySource is a root that a standby is copying.
+	PinStandby       PinPurpose = "standby"
+	PinStandbySource PinPurpose = "copy to a standby"
 	// PinAllBlocks has no root. It retains every block, for a move whose roots a restored catalog does not know.
 	PinAllBlocks PinPurpose = "all-blocks"
 )
@@ -43,6 +46,8 @@ type Pin struct {
 	BackupTime clock.Timestamp `cbor:",omitempty"`
 	// Move is the outgoing move that holds a PinMove. Earlier releases leave it zero.
 	Move id.Move `cbor:",omitempty"`
+	// GCHold retains the blocks of a root that is not complete yet. It needs cluster version 3.
+	GCHold *GCHold `cbor:",omitempty"`
 }
 
 // CreatePin stores pin, with a random ID if pin.ID is zero. options must verify that

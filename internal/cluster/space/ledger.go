@@ -107,7 +107,7 @@ func (l *ledger) answerReport(now time.Time, members *membership.Snapshot, table
 	}
 	if result.IsContended {
 		result.Interval = contendedInterval
-	} else if l.capacity.headroomBytes > l.capacity.upCount*ampleBytesPerNode && !result.Level.isNearlyFull() {
+	} else if l.capacity.headroomBytes > l.capacity.upCount*ampleBytesPerNode && !result.Level.IsNearlyFull() {
 		result.Interval = slowInterval
 	}
 	result.Interval = max(result.Interval, time.Duration(l.capacity.upCount)*intervalPerNode)

@@ -60,7 +60,8 @@ func AddHistory(rate catalog.WriteRate, byteCount int64, duration time.Duration)
 // getProtectedBytes returns the free space below which CheckRate refuses: 16 GiB plus 4% of the capacity, and at most an eighth.
 func (l Level) getProtectedBytes() int64 { return min(l.CapacityBytes/8, 16<<30+l.CapacityBytes/25) }
 
-func (l Level) isNearlyFull() bool { return l.IsKnown && l.FreeBytes <= l.getProtectedBytes() }
+// IsNearlyFull reports whether the remaining space is rationed.
+func (l Level) IsNearlyFull() bool { return l.IsKnown && l.FreeBytes <= l.getProtectedBytes() }
 
 // CheckRate returns ErrRateExceeded if a volume must leave the remaining space to others. Both of its bounds
 // depend on the level alone and fall with it, so all nodes refuse volumes in one order without comparing them.
@@ -70,7 +71,7 @@ func (l Level) CheckRate(rate catalog.WriteRate, wasExceeded bool) error {
 	if wasExceeded {
 		l.FreeBytes -= protectedBytes / 4
 	}
-	if !l.isNearlyFull() {
+	if !l.IsNearlyFull() {
 		return nil
 	}
 	burstBytes := minBurstBytes + rate.UsualBytesPerSecond*min(rate.Observed/burstDivisor, maxBurstDuration).Seconds()

@@ -93,7 +93,7 @@ func (s *Service) renewLimits(ctx context.Context, measured *Measurement) time.D
 	sent := account.takeReport()
 	sent.Measurement = measured
 	level := account.GetLevel()
-	hasAmpleSpace := measured != nil && measured.Free.PoolBytes > ampleBytesPerNode && !level.isNearlyFull()
+	hasAmpleSpace := measured != nil && measured.Free.PoolBytes > ampleBytesPerNode && !level.IsNearlyFull()
 	local := computeLocalGrant(measured, level)
 	if hasAmpleSpace { // A lower limit would stop a busy node until it has destaged.
 		local.Limit.LogBytes = max(local.Limit.LogBytes, min(sent.Limit.LogBytes, measured.Free.LogBytes))

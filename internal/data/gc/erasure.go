@@ -73,7 +73,7 @@ func (c *cycle) inspectRoots(roots catalog.Roots) {
 		}
 	}
 	for _, pin := range roots.Pins {
-		if hasRoot[pin.Volume] || hasRoot[^pin.Volume] {
+		if hasRoot[pin.Volume] || hasRoot[^pin.Volume] || pin.Purpose == catalog.PinStandby {
 			continue
 		}
 		c.erasure.mustRepeat = true
@@ -90,7 +90,7 @@ func (c *cycle) inspectRoots(roots catalog.Roots) {
 	}
 	if c.sweepLimit < c.report.Generation {
 		c.erasure.mustRepeat = true
-		c.addProblem("an unpublished log with direct writes keeps recent garbage, which may include purged data; run `varve cluster gc` again")
+		c.addProblem("an unpublished log with direct writes, or a standby that is catching up, keeps recent garbage, which may include purged data; run `varve cluster gc` again")
 	}
 }
 

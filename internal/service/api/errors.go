@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/migration"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -35,7 +36,7 @@ var errorCodes = []struct {
 		voter.ErrCreationRefused,
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed,
 		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
-		volume.ErrBackupIncomplete,
+		volume.ErrBackupIncomplete, standby.ErrRefused, standby.ErrPeerUnavailable,
 		volume.ErrRestoreSuperseded,
 	}},
 	{codes.DataLoss, []error{volume.ErrDataLost}},

@@ -29,8 +29,8 @@ var (
 	observers      = []pki.Role{pki.RoleAdministrator, pki.RoleOperator, pki.RolePaired, pki.RoleCSI, pki.RoleReadOnly}
 )
 
-// policy lists who may call each method. SetRetention, SetHold, SetClusterHold
-// and DeleteSnapshot further reserve for administrators the requests that destroy history.
+// policy lists who may call each method. SetRetention, SetHold, SetClusterHold,
+// DeleteStandby and DeleteSnapshot further reserve for administrators the requests that destroy history.
 var policy = map[string]methodRule{
 	varvev1.ClusterService_Ping_FullMethodName:           {roles: observers, worksWhileStarting: true},
 	varvev1.ClusterService_GetStatus_FullMethodName:      {roles: observers, worksWhileStarting: true},
@@ -85,6 +85,11 @@ var policy = map[string]methodRule{
 	varvev1.MoveService_AbortMove_FullMethodName:     {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.MoveService_SetPeer_FullMethodName:       {roles: administrators, isAudited: true, ordersAttempts: true},
 	varvev1.MoveService_RemovePeer_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
+
+	varvev1.StandbyService_ListStandbys_FullMethodName:  {roles: observers},
+	varvev1.StandbyService_CreateStandby_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.StandbyService_CloneStandby_FullMethodName:  {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.StandbyService_DeleteStandby_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 
 	varvev1.BackupService_CreateBackup_FullMethodName:   {roles: administrators, isAudited: true},
 	varvev1.BackupService_ClaimVolumes_FullMethodName:   {roles: administrators, isAudited: true},

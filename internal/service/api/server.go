@@ -32,6 +32,7 @@ import (
 	"github.com/varve-storage/varve/internal/sys/audit"
 	"github.com/varve-storage/varve/internal/volumes/anomaly/fleet"
 	"github.com/varve-storage/varve/internal/volumes/migration"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -55,6 +56,7 @@ type Config struct {
 	Catalog     *catalog.Catalog
 	Volumes     *volume.Manager
 	Moves       *migration.Service
+	Standbys    *standby.Service
 	Findings    *fleet.Monitor
 	Pool        pool.Reader
 	Members     membership.View
@@ -98,6 +100,7 @@ func NewServer(config Config) *Server {
 	varvev1.RegisterSnapshotServiceServer(s, &snapshotService{Config: config})
 	varvev1.RegisterFindingServiceServer(s, &findingService{Config: config})
 	varvev1.RegisterMoveServiceServer(s, &moveService{Config: config})
+	varvev1.RegisterStandbyServiceServer(s, &standbyService{Config: config})
 	varvev1.RegisterBackupServiceServer(s, &backupService{Config: config})
 	varvev1.RegisterBlockServiceServer(s, newBlockService(config))
 	varvev1.RegisterSecurityServiceServer(s, newSecurityService(config))

@@ -108,7 +108,14 @@ func (s *volumeService) UndeleteVolume(ctx context.Context, request *varvev1.Und
 }
 
 func (s *volumeService) PurgeVolume(ctx context.Context, request *varvev1.PurgeVolumeRequest) (*varvev1.PurgeVolumeResponse, error) {
+	standbyCluster, err := s.Standbys.FindStandbyCluster(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
 	retainers, err := s.Volumes.Purge(ctx, request.Name)
+	if standbyCluster != "" {
+		retainers = append(retainers, volume.Retainer{Kind: volume.RetainerStandby, Name: standbyCluster})
+	}
 	response := &varvev1.PurgeVolumeResponse{Name: request.Name}
 	for _, retainer := range retainers {
 		response.RetainedBy = append(response.RetainedBy, &varvev1.Retainer{Kind: string(retainer.Kind), Name: retainer.Name})

@@ -53,6 +53,7 @@ type Client struct {
 	varvev1.ClusterServiceClient
 	varvev1.SecurityServiceClient
 	varvev1.MoveServiceClient
+	varvev1.StandbyServiceClient
 
 	// OnRetry, if set before the first call, receives the cause each time a call is repeated.
 	OnRetry func(cause error)
@@ -95,6 +96,7 @@ func NewWithDialer(cluster config.Cluster, dial transport.Dialer) (*Client, erro
 	c.ClusterServiceClient = varvev1.NewClusterServiceClient(c)
 	c.SecurityServiceClient = varvev1.NewSecurityServiceClient(c)
 	c.MoveServiceClient = varvev1.NewMoveServiceClient(c)
+	c.StandbyServiceClient = varvev1.NewStandbyServiceClient(c)
 	return c, nil
 }
 

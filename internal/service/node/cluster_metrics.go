@@ -41,6 +41,12 @@ var statusGauges = []statusGauge{
 		func(s *varvev1.ClusterStatus) float64 { return float64(s.UniqueBytes) }),
 	newStatusGauge("varve_cluster_last_gc_timestamp_seconds", "End of the last complete garbage collection, or 0 before the first.",
 		func(s *varvev1.ClusterStatus) float64 { return float64(s.LastCollectionTime.GetSeconds()) }),
+	newStatusGauge("varve_cluster_standby_lag_seconds", "Largest lag among the standbys whose first copy is complete.",
+		func(s *varvev1.ClusterStatus) float64 { return s.MaxStandbyLagSeconds }),
+	newStatusGauge("varve_cluster_failed_standbys", "Standbys that are interrupted, blocked or stopped.",
+		func(s *varvev1.ClusterStatus) float64 { return float64(s.FailedStandbyCount) }),
+	newStatusGauge("varve_cluster_guarded_standbys", "Standbys that keep history that their source has changed.",
+		func(s *varvev1.ClusterStatus) float64 { return float64(s.GuardedStandbyCount) }),
 	newStatusGauge("varve_cluster_down_nodes", "Nodes that do not answer this voter.", func(s *varvev1.ClusterStatus) (count float64) {
 		for _, node := range s.Nodes {
 			count += convertBool(node.State == stateDown || node.State == stateUnresponsive)

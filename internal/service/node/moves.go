@@ -15,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 )
 
 func (p *process) openMoves() error {
@@ -26,11 +27,13 @@ func (p *process) openMoves() error {
 	}
 	moves := registry.New(p.catalog)
 	peerLink := link.New(moves, p.environment.Dial, p.canServePeers, p.logger)
+	standbyRecords := standby.NewRecords(p.catalog)
 	pulls := gateway.New(gateway.Config{
 		Endpoint: p.endpoint, Members: p.members, Registry: moves, Link: peerLink, Pool: p.pool, Index: p.index,
-		Disabled: p.options.DisabledMoveOptimizations, Scheduler: p.scheduler, Registerer: p.registry,
+		Disabled: p.options.DisabledMoveOptimizations, Scheduler: p.scheduler, Registerer: p.registry, FindStandbyPeer: standbyRecords.FindPeer,
 	})
 	p.addInfallibleCleanup(pulls.Close)
+	p.openStandbys(standbyRecords, peerLink, pulls)
 	p.moves = migration.NewService(migration.Config{
 		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock,
 		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Handovers: handovers, Link: peerLink, Gateway: pulls,
@@ -60,6 +63,7 @@ func (p *process) canServePeers() bool {
 func (p *process) startMoves() {
 	listener := p.mux.Listen(pki.ServiceMove, pki.RolePeer)
 	p.startTask("moves", func(ctx context.Context) error { return p.moves.Run(ctx, listener) })
+	p.startTask("standbys", p.standbys.Run)
 }
 
 // openImportReader returns the reader of a root whose blocks may still be in another cluster.

@@ -45,6 +45,7 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/anomaly/fleet"
 	"github.com/varve-storage/varve/internal/volumes/migration"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -156,6 +157,7 @@ type process struct {
 	volumes    *volume.Manager
 	collector  *gc.Collector
 	moves      *migration.Service
+	standbys   *standby.Service
 	findings   *fleet.Monitor
 }
 

@@ -22,7 +22,7 @@ func (p *process) startAPI() (stop func()) {
 	service.startClusterMetrics()
 	service.startTask("path probes", service.runPathProbes)
 	server := api.NewServer(api.Config{
-		Node: service, Volumes: p.volumes, Moves: p.moves, Findings: p.findings, Pool: p.moves.Gateway.OpenClusterReader(), Members: p.members, Endpoint: p.endpoint,
+		Node: service, Volumes: p.volumes, Moves: p.moves, Standbys: p.standbys, Findings: p.findings, Pool: p.moves.Gateway.OpenClusterReader(), Members: p.members, Endpoint: p.endpoint,
 		Catalog: p.catalog, Clock: p.clock, Revocations: p.revocations, Audit: auditLog, Registerer: p.registry,
 		ExpiringCredentials: &p.expiringCredentials, GetCatalogID: p.directories.GetCatalogID,
 	})

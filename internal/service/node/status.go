@@ -18,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/service/api"
 	"github.com/varve-storage/varve/internal/volumes/migration"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -40,8 +41,9 @@ type observation struct {
 	lastCollection gc.Report
 	recovery       migration.RecoveryStatus
 	// volumes is nil if the catalog could not be read.
-	volumes *volume.Health
-	pool    repair.ClusterStatus
+	volumes  *volume.Health
+	pool     repair.ClusterStatus
+	standbys []standby.Info
 }
 
 func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequest) (*varvev1.ClusterStatus, error) {
@@ -76,6 +78,9 @@ func (s *clusterService) observeCluster(ctx context.Context) *observation {
 		}
 		ctx, cancel := context.WithTimeout(ctx, volumeHealthTimeout)
 		defer cancel()
+		var listing sync.WaitGroup
+		defer listing.Wait()
+		listing.Go(func() { o.standbys, _ = s.standbys.List(ctx, "") }) // The reads below report an unavailable catalog.
 		health, err := s.volumes.GetHealth(ctx)
 		if err == nil {
 			o.lastCollection, err = gc.GetLastReport(ctx, s.catalog)
@@ -103,6 +108,7 @@ func (o *observation) computeStatus() *varvev1.ClusterStatus {
 	o.addPoolStatus(status)
 	o.addVolumeStatus(status)
 	o.addCollectionStatus(status)
+	o.addStandbyStatus(status)
 	if o.recovery.IsProblem {
 		status.Problems = append(status.Problems, o.recovery.Description)
 	} else if o.recovery.Description != "" {

@@ -54,6 +54,8 @@ func describeRelease(volumeName string, retainer *varvev1.Retainer) string {
 		return "its descent is not recorded, so it may be unrelated; check its content before you delete and purge it"
 	case volume.RetainerMove:
 		return "wait until `varve volume moves` no longer lists it; the source cluster has the data too"
+	case volume.RetainerStandby:
+		return fmt.Sprintf("an administrator of that cluster runs `varve standby delete %s --cluster %s`", volumeName, retainer.Name)
 	case volume.RetainerSnapshot:
 		return fmt.Sprintf("run `varve snapshot delete %s %s`; it also keeps the name in use", volumeName, retainer.Name)
 	}

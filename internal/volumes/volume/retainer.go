@@ -20,6 +20,8 @@ const (
 	RetainerClone    RetainerKind = "clone"
 	RetainerMove     RetainerKind = "move"
 	RetainerSnapshot RetainerKind = "snapshot"
+	// RetainerStandby has the name of the standby's cluster.
+	RetainerStandby RetainerKind = "standby"
 	// RetainerPossibleClone is a clone whose records neither show nor exclude that it descends from the volume.
 	RetainerPossibleClone RetainerKind = "possible-clone"
 )

@@ -38,11 +38,22 @@ func (g *Gateway) getSource(ctx context.Context, moveID id.Move) (registry.Peer,
 }
 
 func (g *Gateway) getOpenMove(ctx context.Context, moveID id.Move, direction registry.Direction) (registry.Move, error) {
+	if g.config.FindStandbyPeer != nil {
+		if peer, exists := g.config.FindStandbyPeer(moveID, direction); exists {
+			return registry.Move{Proposal: registry.Proposal{ID: moveID}, Direction: direction, Peer: peer, State: registry.Hydrating}, nil
+		}
+	}
 	move, err := g.config.Registry.GetCachedMove(ctx, moveID)
 	if errors.Is(err, registry.ErrUnknownMove) || err == nil && (move.Direction != direction || !move.State.NeedsSource()) {
 		err = fmt.Errorf("%w: %s", ErrMoveClosed, moveID)
 	}
 	return move, err
+}
+
+// HasMove reports whether moveID may be that of a move, whose pulls a standby with that ID would redirect.
+func (g *Gateway) HasMove(ctx context.Context, moveID id.Move) bool {
+	_, err := g.config.Registry.GetMove(ctx, moveID)
+	return !errors.Is(err, registry.ErrUnknownMove)
 }
 
 // selectShard uses hash bytes that do not select the partition.

@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A block from a peer is verified against its hash before any use.
-//   - A peer reads the pool only under an outgoing move to it that still needs the source.
+//   - A peer reads the pool only under an outgoing move to it that still needs the source, or under the grant of a standby.
 //   - A source forwards a pull only to moves that are earlier than the pull's. A forwarded
 //     pull waits neither for the fetch nor for the window of another move, so no cycle of waits exists.
 //   - A request that the source holds delays other moves for at most overdueTimeout.
@@ -53,6 +53,8 @@ type Config struct {
 	Disabled   Optimizations
 	Scheduler  *scheduling.Scheduler
 	Registerer prometheus.Registerer
+	// FindStandbyPeer, if set, returns the other cluster of a standby. Its ID authorizes pulls as that of an open move does.
+	FindStandbyPeer func(id.Move, registry.Direction) (peer string, exists bool)
 }
 
 // slotTimeout is the time after which a batch of one move stops delaying those of other moves.

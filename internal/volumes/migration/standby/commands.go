@@ -1,0 +1,121 @@
+package standby
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+)
+
+// maxStandbyCount bounds the records that peers can create, and keeps the reply of listMethod within transport.MaxMessageSize.
+const maxStandbyCount = 12_000
+
+// handleCreate takes no ID of a local record from the peer, which could name an existing one.
+func (s *Service) handleCreate(ctx context.Context, peer string, request feedRequest) (struct{}, error) {
+	if err := cmp.Or(id.ValidateName(request.Name), s.checkClusterVersion(ctx)); err != nil {
+		return struct{}{}, err
+	}
+	r, refusal := s.Records, s.checkNewStandby(ctx, request)
+	_, err := s.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		existing, exists, err := r.standbys.Read(tx, request.Name)
+		switch {
+		case err != nil:
+			return err
+		case !exists:
+			return cmp.Or(refusal, r.progress.Write(tx, request.Name, progress{}), r.standbys.Write(tx, request.Name, feed{
+				ID: request.ID, Name: request.Name, Peer: peer, CreatedAt: s.readTime(),
+				Volume: id.NewRandom[id.Volume](), Pin: id.NewRandom[id.Pin](), HoldPin: id.NewRandom[id.Pin](),
+			}))
+		case existing.Value.ID != request.ID || existing.Value.Peer != peer:
+			return fmt.Errorf("%w: cluster %q has a standby of another volume %q; its administrator can run `varve standby delete %[3]s`",
+				volume.ErrExists, s.Cluster, request.Name)
+		}
+		current, _, err := r.progress.Read(tx, request.Name)
+		if err != nil || current.Value.Failure.State != Stopped {
+			return err
+		}
+		current.Value.Failure = failure{}
+		return r.progress.Write(tx, request.Name, current.Value)
+	})
+	return struct{}{}, err
+}
+
+func (s *Service) checkNewStandby(ctx context.Context, request feedRequest) error {
+	if _, err := s.Catalog.GetVolumeByName(ctx, request.Name); !errors.Is(err, catalog.ErrNotFound) {
+		return cmp.Or(err, fmt.Errorf("%w: cluster %q has a volume %q, which may be deleted; delete and purge it there first", volume.ErrExists, s.Cluster, request.Name))
+	}
+	feeds := s.Records.cachedStandbys.getFeeds()
+	if other, exists := feeds[request.ID]; exists && other.Name != request.Name || s.Gateway.HasMove(ctx, request.ID) {
+		return fmt.Errorf("%w: ID %s is in use in cluster %q", ErrRefused, request.ID, s.Cluster)
+	}
+	if len(feeds) >= maxStandbyCount {
+		return fmt.Errorf("%w: cluster %q has %d standbys, which is the limit", ErrRefused, s.Cluster, len(feeds))
+	}
+	return s.checkSpace()
+}
+
+// Delete drops a standby of this cluster with its history, if it exists. The source ends its grant if it answers.
+func (s *Service) Delete(ctx context.Context, name string) error {
+	r := s.Records
+	var deleted feed
+	_, err := s.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		standby, current, err := r.readStandby(tx, name)
+		if deleted = standby; err != nil {
+			return err
+		}
+		err = errors.Join(catalog.DeletePin(standby.Pin)(tx), catalog.DeletePin(standby.HoldPin)(tx), catalog.RequestErasure(standby.Volume)(tx))
+		for _, guarded := range current.Guards {
+			err = errors.Join(err, catalog.DeletePin(guarded.Pin)(tx))
+		}
+		return errors.Join(err, r.standbys.Remove(tx, name), r.progress.Remove(tx, name))
+	}, s.Volumes.RequireNoClusterHold())
+	if errors.Is(err, volume.ErrNotFound) {
+		return nil
+	}
+	if err == nil {
+		// Otherwise the source lists the standby as stopped, until its own deletion.
+		_, _ = callPeer[struct{}](ctx, s, deleted.Peer, optionalPeerTimeout, endMethod, deleted.newRequest())
+	}
+	return err
+}
+
+func (r *Records) readStandby(tx *catalog.Transaction, name string) (feed, progress, error) {
+	if err := id.ValidateName(name); err != nil {
+		return feed{}, progress{}, err
+	}
+	standby, exists, err := r.standbys.Read(tx, name)
+	if !exists {
+		return feed{}, progress{}, cmp.Or(err, fmt.Errorf("standby %q %w in this cluster; `varve standby list` shows the cluster of each", name, volume.ErrNotFound))
+	}
+	current, _, err := r.progress.Read(tx, name)
+	return standby.Value, current.Value, err
+}
+
+// Clone makes a writable volume from a standby of this cluster, at instant or, if that is zero, at its watermark.
+func (s *Service) Clone(ctx context.Context, name, newName string, instant clock.Timestamp) (volume.Info, error) {
+	return s.Volumes.CloneHead(ctx, newName, func(tx *catalog.Transaction) (volume.HeadInstant, error) {
+		standby, current, err := s.Records.readStandby(tx, name)
+		selected := volume.HeadInstant{Name: name, Volume: standby.Volume, Time: cmp.Or(instant, current.Head.Watermark)}
+		if err == nil {
+			selected.Head, err = current.selectHead(name, selected.Time)
+		}
+		return selected, err
+	})
+}
+
+// selectHead returns the oldest head that has instant, which is the first that the source has sent for it.
+func (p progress) selectHead(name string, instant clock.Timestamp) (volume.Head, error) {
+	if p.Head.Root.IsZero() {
+		return volume.Head{}, fmt.Errorf("%w: the first copy of %q is not complete; see `varve standby list`", volume.ErrTimeOutOfRange, name)
+	}
+	if index := slices.IndexFunc(p.Guards, func(g guard) bool { return g.Head.CheckInstant(name, instant) == nil }); index >= 0 {
+		return p.Guards[index].Head, nil
+	}
+	return p.Head, p.Head.CheckInstant(name, instant)
+}

@@ -1,0 +1,151 @@
+// Package standby keeps copies of volumes, with their history, in a paired cluster. The standby
+// cluster asks the source for its newest root, pulls what that adds, and pins it as the head.
+//
+// Invariants:
+//   - A standby is a pin and not a volume. It has no epoch, no writer and no imports.
+//   - Every block that a head or a guard retains has had three copies in this cluster, and every page was parsed.
+//   - A head has every write stamped through its watermark.
+//   - The first state that a standby received for an instant stays readable for its minimum retention,
+//     whatever the source sends later. A head that would change it leaves the previous one as a guard.
+//   - No request of a peer shortens or deletes a standby.
+//   - Any node can follow any standby, also concurrently. Which node does affects only speed.
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/cluster/membership"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/link"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+)
+
+// The errors of Service, besides those of package volume.
+var (
+	ErrRefused         = transport.NewError(0x0870, "cannot keep a standby")
+	ErrPeerUnavailable = transport.NewError(0x0871, "the peer cluster does not answer")
+	errStopped         = transport.NewError(0x0872, "the source has stopped the copy")
+	errInvalidHead     = errors.New("the source has sent an invalid state")
+)
+
+// The source calls the first two methods of the standby cluster, which calls the others.
+var (
+	createMethod = transport.Method{Code: 0x0870, Name: "standby.create"}
+	listMethod   = transport.Method{Code: 0x0871, Name: "standby.list"}
+	headMethod   = transport.Method{Code: 0x0872, Name: "standby.head"}
+	endMethod    = transport.Method{Code: 0x0873, Name: "standby.end"}
+)
+
+const (
+	// peerTimeout bounds a call that an operation needs, and optionalPeerTimeout one that it can do without.
+	peerTimeout         = 8 * time.Second
+	optionalPeerTimeout = 3 * time.Second
+	// firstCopyConcurrency bounds the first copies of one node.
+	firstCopyConcurrency = 4
+)
+
+// Config configures a Service.
+type Config struct {
+	// Cluster is the name of this cluster.
+	Cluster string
+	Self    id.Node
+	Catalog *catalog.Catalog
+	Members membership.View
+	Clock   clock.Cluster
+	Index   *timeindex.Store
+	Volumes *volume.Manager
+	Records *Records
+	Link    *link.Link
+	Gateway *gateway.Gateway
+	// IsPoolNearlyFull stops all copies, so that the remaining space is left to this cluster's volumes.
+	IsPoolNearlyFull func() bool
+	Logger           *slog.Logger
+}
+
+// Service runs the commands of standbys on any node, answers the peers, and follows this node's share of the standbys.
+type Service struct {
+	Config
+	firstCopySlots *semaphore.Weighted
+}
+
+// NewService registers the service's methods on config.Link.
+func NewService(config Config) *Service {
+	config.Index = config.Index.WithGetOptions(pool.GetOptions{IsBackground: true, AbsenceCheck: pool.AcceptAbsence})
+	s := &Service{Config: config, firstCopySlots: semaphore.NewWeighted(firstCopyConcurrency)}
+	link.Handle(s.Link, createMethod, s.handleCreate)
+	link.Handle(s.Link, listMethod, s.handleList)
+	link.Handle(s.Link, headMethod, s.handleHead)
+	link.Handle(s.Link, endMethod, s.handleEnd)
+	return s
+}
+
+// Run follows standbys until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.Records.watchFeeds(ctx) })
+	group.Go(func() error { return s.runFollowers(ctx) })
+	return group.Wait()
+}
+
+func (s *Service) readTime() clock.Timestamp { return s.Clock.ReadInterval().Midpoint() }
+
+func (s *Service) checkClusterVersion(ctx context.Context) error {
+	current, err := s.Catalog.GetClusterVersion(ctx)
+	if err == nil && current < version.Cluster3 {
+		return newVersionError(s.Cluster)
+	}
+	return err
+}
+
+func newVersionError(cluster string) error {
+	return fmt.Errorf("%w: both clusters need cluster version %d; upgrade all nodes of cluster %q", ErrRefused, version.Cluster3, cluster)
+}
+
+func (s *Service) checkSpace() error {
+	if s.IsPoolNearlyFull() {
+		return s.newFullPoolError()
+	}
+	return nil
+}
+
+func (s *Service) newFullPoolError() error {
+	return fmt.Errorf("%w, or nearly so, in cluster %q; add nodes or disks there", volume.ErrPoolFull, s.Cluster)
+}
+
+// callPeer waits for an answer until timeout, and for a connection at most peerTimeout. After ErrPeerUnavailable, the outcome is unknown.
+func callPeer[Response, Request any](
+	ctx context.Context, s *Service, peer string, timeout time.Duration, method transport.Method, request Request,
+) (response Response, err error) {
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := time.Now()
+	err = retry.UntilSuccess(callContext, func() (err error) {
+		response, err = link.Call[Response](callContext, s.Link, link.Route{Peer: peer}, method, request)
+		if errors.Is(err, transport.ErrUnreachable) && time.Since(start) < peerTimeout {
+			return err
+		}
+		return retry.Permanent(err)
+	})
+	switch {
+	case errors.Is(err, transport.ErrUnknownMethod):
+		err = newVersionError(peer)
+	case errors.Is(err, transport.ErrUnreachable), err != nil && callContext.Err() != nil && ctx.Err() == nil:
+		err = fmt.Errorf("%w; check the link and `varve cluster status --cluster %s`", ErrPeerUnavailable, peer)
+	}
+	return response, err
+}

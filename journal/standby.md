@@ -1,0 +1,32 @@
+# A standby follows published roots
+
+## Problem
+
+A lost cluster lost all its data, because `cluster backup` holds only the catalog. An administrator's credential could erase a held,
+snapshotted and backed-up volume. Both need a copy under another authority.
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| Ship log records | A lag below a second | A writer that accepts foreign stamps, a second path for catch-up, replay of restores and expiries, and other index pages than the source's |
+| Follow published roots (chosen) | An equal root proves equal history. Moves already pull by hash. | A lag of a few seconds |
+
+Only the second was built.
+
+## Decisions within it
+
+- **The request for a head is a barrier**, the same as for a clone of the present. The alternative, a shorter batch age and a watermark kept by the writer, would let
+  a burst defer destage, but needs new state in the data path. The barrier needed none, and also covers detached volumes and dead writers. Its cost to commit latency is not measured.
+- **The source creates the standby over the link.** A command that called both clusters would need two credentials. The call adds only an empty record, and takes no local ID from the peer:
+  a first draft derived pin IDs from the standby's ID, which would have let a peer overwrite any pin.
+- **The first state of an instant wins.** With one guard for each refused head, a shorter retention at the source would use all 16 guards in 16 trims.
+  So instants that a guard has are no longer protected in the head, and a clone prefers the oldest copy.
+- **The check starts at the new horizon, not at the first protected instant.** The first design compared states only from the protected instant on. A forged root passes that with
+  an empty origin and a plain checkpoint of the true state: every instant reads correctly, but a walk retains no block that only a checkpoint names, so the next collection deletes the data.
+  The live state is compared separately, because readers of the newest instants do not use the timeline.
+- **A visited subtree is identified by its whole reference.** By hash alone, a second reference with other totals passed validation, and could fail a later walk and so every collection.
+- **No replay between trims.** `WalkSince` and the check both skip the state at the horizon if origin and earlier records are equal.
+  For 100 writes on a history of 150,000 they read 110 pages together without that skip in `WalkSince`, and 46 with it.
+  Also skipping the shared subtrees before the horizon left 10 (`TestFollowingARootReadsFewPagesBetweenTrims`).
+- **One transaction for each head**, at most 1,000 per second. Batching them would save commits, and is not built.
