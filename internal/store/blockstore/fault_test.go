@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -316,6 +317,24 @@ func TestUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
 		})
 		rebuildIndex(t, store)
 		require.InDelta(t, 2.5, len(listMissing(t, store, blocks, 1)), 1.5)
+	})
+}
+
+func TestUnreadableSectorOnADiskWithoutALabelDoesNotExcludeTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var injector faultInjector
+		config := makeConfig(injector.wrapFS(vfs.NewMem()))
+		store, blocks := openStore(t, config), makeBlocks(0, 40)
+		putBlocks(t, store, blocks, 1)
+		require.NoError(t, store.Close())
+		require.NoError(t, errors.Join(config.FS.Remove("/disk0/"+labelName), config.FS.RemoveAll("/disk0/"+indexName)))
+		injector.setFunction(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".pack") && operation.Offset < sectorSize {
+				return unix.EIO
+			}
+			return nil
+		})
+		require.InDelta(t, 2.5, len(listMissing(t, openStore(t, config), blocks, 1)), 1.5)
 	})
 }
 

@@ -2,6 +2,8 @@ package blockstore
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
@@ -23,6 +25,18 @@ func (d *disk) readLabel() (fileHeader, error) {
 		d.knownLabel.CompareAndSwap(nil, &header)
 	}
 	return header, err
+}
+
+// probeDisk tells a bad sector of p from a failed disk. A missing label proves no failure while p still has
+// its name, and recovery writes the label only after it has read the packs.
+func (p *pack) probeDisk() error {
+	_, err := p.disk.readLabel()
+	if _, statErr := p.disk.fs.Stat(p.getPath()); errors.Is(err, fs.ErrNotExist) && statErr == nil {
+		if err = p.disk.writeProbe(); err == nil {
+			_, err = p.disk.readHeaderFile(probeName)
+		}
+	}
+	return err
 }
 
 func (d *disk) writeLabel(header fileHeader) error { return d.replaceLabel(&header) }

@@ -117,12 +117,12 @@ func (s *packScanner) appendBytes(offset uint32, length int) error {
 	return s.readSectors(s.buffer[len(s.buffer)-length:], offset)
 }
 
-// readSectors fills data from offset. Unreadable sectors read as zeros, for as long as the label of the disk is readable.
+// readSectors fills data from offset. Unreadable sectors read as zeros, for as long as the disk passes a probe.
 func (s *packScanner) readSectors(data []byte, offset uint32) error {
 	if s.pack.readAt(data, offset) == nil {
 		return nil
 	}
-	if _, err := s.pack.disk.readLabel(); err != nil {
+	if err := s.pack.probeDisk(); err != nil {
 		return err
 	}
 	badSectorCount := 0
@@ -134,7 +134,7 @@ func (s *packScanner) readSectors(data []byte, offset uint32) error {
 				return err
 			}
 			if badSectorCount++; badSectorCount%badSectorsPerProbe == 0 {
-				if _, err := s.pack.disk.readLabel(); err != nil {
+				if err := s.pack.probeDisk(); err != nil {
 					return err
 				}
 			}
