@@ -49,6 +49,7 @@ var slowDefectCases = []defectCase{
 	{defect.SkipConfirmation, "failover", "partition"},
 	{defect.SkipReadConfirmation, "failover", "machine-pause"},
 	{defect.SkipStampCheck, "history", "crash-after-machine-pause"},
+	{defect.TakeDamageAsTornCommit, "log-damage", ""},
 	{defect.SkipFloorCheck, "collection", "slow-catalog,slow-network"},
 	{defect.SkipFloorRaise, "collection", "slow-catalog,slow-network"},
 	{defect.ReadRootsBeforeFloor, "collection", "slow-catalog"},

@@ -55,7 +55,13 @@ func damageFiles(kinds ...simdisk.Damage) func(*injector, []*machine) func() {
 	return func(i *injector, targets []*machine) (heal func()) {
 		i.hasLatentDamage = true
 		heal = restartAfter((*machine).killNode)(i, selectElement(i.random, targets, nil))
-		for _, directory := range selectElements(i.random, []string{poolDirectory, poolDirectory + "/index", logDirectory}, 1+i.random.IntN(3)) {
+		directories := []string{poolDirectory, poolDirectory + "/index", logDirectory}
+		for _, name := range selectElements(i.random, targets[0].disk.ListFiles(dataDirectory), 8) {
+			if directory := path.Dir(name); directory != dataDirectory && !slices.Contains(directories, directory) {
+				directories = append(directories, directory)
+			}
+		}
+		for _, directory := range selectElements(i.random, directories, 1+i.random.IntN(4)) {
 			for _, m := range targets {
 				m.damageDirectory(i.random, directory, selectElement(i.random, kinds...))
 			}

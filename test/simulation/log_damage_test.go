@@ -89,7 +89,8 @@ func (i *injector) runFaultyStarts(damages []simdisk.Damage) {
 		running := m.process
 		m.disk.CallBeforeOperation(1+random.IntN(1<<random.IntN(8)), func() { running.detachFromMachine(0) })
 	}
-	time.Sleep(100 * time.Millisecond) // The nodes have opened their logs, but no recovery has started.
+	// After the short time the nodes have opened their logs, but started no recovery. The long one outlasts their retries of reads.
+	time.Sleep(selectElement(i.random, 100*time.Millisecond, 100*time.Millisecond, 100*time.Millisecond, 33*time.Second))
 	applySteps(i.machines, selectElement(i.random, (*machine).cutPower, (*machine).killNode), (*machine).forbidExit, func(m *machine) { m.disk.SetFull(false) })
 	for _, heal := range heals {
 		heal()

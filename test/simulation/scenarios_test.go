@@ -43,7 +43,7 @@ var scenarios = []scenario{
 
 func (s *simulation) selectScenario() scenario {
 	if s.scenario == "" {
-		return scenarios[s.seed%uint64(len(scenarios)-1)]
+		return scenarios[s.seed%uint64(len(scenarios))]
 	}
 	index := slices.IndexFunc(scenarios, func(candidate scenario) bool { return candidate.name == s.scenario })
 	if index < 0 {

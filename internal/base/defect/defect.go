@@ -13,6 +13,7 @@ const (
 	AcknowledgeAtTwoCopies Name = "acknowledge-at-two-copies"
 	SkipLogSync            Name = "skip-log-sync"
 	SkipAsyncLogSync       Name = "skip-async-log-sync"
+	TakeDamageAsTornCommit Name = "take-damage-as-torn-commit"
 	SkipSeal               Name = "skip-seal"
 	SkipConfirmation       Name = "skip-confirmation"
 	SkipReadConfirmation   Name = "skip-read-confirmation"

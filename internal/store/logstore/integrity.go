@@ -3,6 +3,7 @@ package logstore
 import (
 	"slices"
 
+	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
 )
 
@@ -58,7 +59,7 @@ func judgeFile(record fileRecord, sectors []sectorInfo) (result verdict) {
 			return result
 		}
 	}
-	if class == sectorCurrent {
+	if class == sectorCurrent || defect.IsEnabled(defect.TakeDamageAsTornCommit) {
 		return result
 	}
 	return verdict{isLost: class != sectorUnreadable, isUndecided: hasUnreadableSector}
