@@ -29,9 +29,12 @@ func (s testStore) requireRecords(segmentID id.Segment, last id.Sequence) {
 	require.Equal(s.t, []Run{{First: 1, End: last + 1, RequestEnd: last + 1}}, s.sealAndVerify(segmentID).Runs)
 }
 
-// stallAppends blocks the submission of sequence 1 and queues 2 and 3. resume continues it on the descriptor that
+// stallAppends blocks the submission of sequence 1, and appends 2 and 3 in a lane of maxWriteCount groups in flight. resume continues it on the descriptor that
 // selectDescriptor returns. results receives the outcome of each append.
-func (s testStore) stallAppends(disk *fileiotest.FS, selectDescriptor func(uintptr) uintptr) (results [3]chan error, resume func()) {
+func (s testStore) stallAppends(disk *fileiotest.FS, maxWriteCount int, selectDescriptor func(uintptr) uintptr) (results [3]chan error, resume func()) {
+	s.mutex.Lock()
+	s.committer.small.maxWriteCount = maxWriteCount
+	s.mutex.Unlock()
 	stalled, resumed := make(chan struct{}), make(chan struct{})
 	disk.SetHook(func(descriptor uintptr) uintptr {
 		disk.SetHook(keepDescriptor)
@@ -44,9 +47,11 @@ func (s testStore) stallAppends(disk *fileiotest.FS, selectDescriptor func(uintp
 		results[index] = result
 		mustStartCommit, err := s.Append(testSegment, newBatch(id.Sequence(index+1), 5000), 0, func(err error) { result <- err })
 		require.NoError(s.t, err)
-		require.Equal(s.t, index == 0, mustStartCommit)
-		if mustStartCommit {
+		require.Equal(s.t, index < maxWriteCount, mustStartCommit)
+		if index == 0 {
 			go s.StartCommit()
+		} else {
+			s.StartCommit()
 		}
 		<-stalled
 	}
@@ -105,7 +110,7 @@ func TestAsyncCommitsSurviveConcurrentSealsRotationAndClose(t *testing.T) {
 func TestSealAndCloseWaitForAnAsyncCommit(t *testing.T) {
 	disk := fileiotest.NewFS(t)
 	store := openRealStore(t, disk, firstBoot, testSegment)
-	results, resume := store.stallAppends(disk, keepDescriptor)
+	results, resume := store.stallAppends(disk, 1, keepDescriptor)
 	ctx, cancel := context.WithTimeout(t.Context(), blockedTimeout)
 	defer cancel()
 	_, err := store.Seal(ctx, testSegment, firstBoot)
@@ -141,7 +146,7 @@ func TestSealDoesNotDependOnAPendingStartCommit(t *testing.T) {
 func TestRefusedAsyncCommitUsesBlockingCalls(t *testing.T) {
 	disk := fileiotest.NewFS(t)
 	store := openRealStore(t, disk, firstBoot, testSegment)
-	results, resume := store.stallAppends(disk, func(uintptr) uintptr { return vfs.InvalidFd })
+	results, resume := store.stallAppends(disk, 1, func(uintptr) uintptr { return vfs.InvalidFd })
 	resume()
 	for _, result := range results {
 		require.NoError(t, <-result)
@@ -151,15 +156,20 @@ func TestRefusedAsyncCommitUsesBlockingCalls(t *testing.T) {
 	openRealStore(t, disk, firstBoot+1).requireRecords(testSegment, 5)
 }
 
-func TestFailedAsyncCommitFailsOnlyItsGroup(t *testing.T) {
+// createUnwritableSelector returns an argument for stallAppends that fails the write with EPERM.
+func createUnwritableSelector(t *testing.T) func(uintptr) uintptr {
 	unwritable, err := unix.MemfdCreate("unwritable", unix.MFD_ALLOW_SEALING|unix.MFD_CLOEXEC)
 	require.NoError(t, err)
-	defer func() { require.NoError(t, unix.Close(unwritable)) }()
+	t.Cleanup(func() { require.NoError(t, unix.Close(unwritable)) })
 	_, err = unix.FcntlInt(uintptr(unwritable), unix.F_ADD_SEALS, unix.F_SEAL_WRITE)
 	require.NoError(t, err)
+	return func(uintptr) uintptr { return uintptr(unwritable) }
+}
+
+func TestFailedAsyncCommitFailsOnlyItsGroup(t *testing.T) {
 	disk := fileiotest.NewFS(t)
 	store := openRealStore(t, disk, firstBoot, testSegment)
-	results, resume := store.stallAppends(disk, func(uintptr) uintptr { return uintptr(unwritable) })
+	results, resume := store.stallAppends(disk, 1, createUnwritableSelector(t))
 	resume()
 	require.ErrorIs(t, <-results[0], unix.EPERM)
 	require.NoError(t, <-results[1])

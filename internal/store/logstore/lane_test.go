@@ -6,12 +6,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/sys/fileio/fileiotest"
 )
 
 func TestCommitIsOneWriteAndOneSync(t *testing.T) {
@@ -81,4 +83,30 @@ func TestUnwrittenFileStoresItsEnd(t *testing.T) {
 		require.Equal(t, intactState, openStore(t, intact, firstBoot+1).sealAndVerify(testSegment))
 		require.Equal(t, zeroedState, openStore(t, zeroed, firstBoot+1).sealAndVerify(testSegment))
 	})
+}
+
+func TestOverlappingGroupsAreAcknowledgedInOrder(t *testing.T) {
+	for _, isFirstFailing := range []bool{false, true} {
+		disk := fileiotest.NewFS(t)
+		store := openRealStore(t, disk, firstBoot, testSegment)
+		selectDescriptor := keepDescriptor
+		if isFirstFailing {
+			selectDescriptor = createUnwritableSelector(t)
+		}
+		results, resume := store.stallAppends(disk, 2, selectDescriptor)
+		require.Eventually(t, func() bool {
+			store.mutex.Lock()
+			defer store.mutex.Unlock()
+			return len(store.committer.small.inFlight) == 2 && store.committer.small.inFlight[1].isDone
+		}, time.Minute, time.Millisecond)
+		require.Empty(t, results[1])
+		require.Zero(t, store.GetUsage().LiveBytes)
+
+		resume()
+		require.Equal(t, isFirstFailing, <-results[0] != nil)
+		require.Equal(t, isFirstFailing, <-results[1] != nil, "a start stops judging at the missing group")
+		require.NoError(t, <-results[2])
+		require.NoError(t, store.Close())
+		require.Equal(t, IntegrityUnknown, openRealStore(t, disk, firstBoot+1).sealAndVerify(testSegment).Integrity)
+	}
 }
