@@ -29,14 +29,16 @@ func (s *Snapshots) CreateGroupSnapshot(ctx context.Context, selector labels.Sel
 	if !s.config.hasClusterVersion(version.Cluster3) {
 		return nil, ErrGroupsUnsupported
 	}
-	volumes, err := s.registry.List(ctx, ListRequest{})
+	if committed, err := s.findCommittedGroup(ctx, selector, name); err != nil || len(committed) > 0 {
+		return committed, err
+	}
+	volumes, err := s.listSelectedVolumes(ctx, selector)
 	if err == nil && at == (Instant{}) {
-		at.Time, err = s.selectGroupPresent(ctx, name)
+		at.Time, err = s.selectGroupPresent(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	volumes = slices.DeleteFunc(volumes, func(volume Info) bool { return !selector.Matches(volume.Labels) })
 	if at.Time != 0 {
 		volumes = slices.DeleteFunc(volumes, func(volume Info) bool { return volume.CreatedAt > at.Time && !s.isInFuture(volume.CreatedAt) })
 	}
@@ -60,19 +62,40 @@ func (s *Snapshots) isInFuture(stamp clock.Timestamp) bool {
 	return stamp > s.config.Clock.ReadInterval().Latest
 }
 
-// selectGroupPresent returns the present, or the instant that an earlier attempt of the request has committed.
-func (s *Snapshots) selectGroupPresent(ctx context.Context, name string) (clock.Timestamp, error) {
-	if attempt := catalog.GetAttempt(ctx); attempt.Number > 0 {
-		snapshots, err := s.registry.listSnapshots(ctx, 0)
-		if err != nil {
-			return 0, err
-		}
-		for _, snapshot := range snapshots {
-			if snapshot.Name == name && snapshot.RequestHash == attempt.HashRequest() {
-				return snapshot.Time, nil
-			}
+func (s *Snapshots) listSelectedVolumes(ctx context.Context, selector labels.Selector) ([]Info, error) {
+	volumes, err := s.registry.List(ctx, ListRequest{})
+	return slices.DeleteFunc(volumes, func(volume Info) bool { return !selector.Matches(volume.Labels) }), err
+}
+
+// findCommittedGroup returns the snapshots of the selected volumes if an earlier attempt of the request has committed its group.
+func (s *Snapshots) findCommittedGroup(ctx context.Context, selector labels.Selector, name string) (committed []Snapshot, _ error) {
+	attempt := catalog.GetAttempt(ctx)
+	if attempt.Number == 0 {
+		return nil, nil
+	}
+	records, err := s.registry.listSnapshots(ctx, 0)
+	records = slices.DeleteFunc(records, func(record catalog.Snapshot) bool { return record.Name != name })
+	created := slices.IndexFunc(records, func(record catalog.Snapshot) bool { return record.RequestHash == attempt.HashRequest() })
+	if err != nil || created < 0 {
+		return nil, err
+	}
+	members := map[id.Volume]catalog.Snapshot{}
+	for _, record := range records {
+		if record.RequestHash == attempt.HashRequest() || record.Time == records[created].Time {
+			members[record.Volume] = record
 		}
 	}
+	volumes, err := s.listSelectedVolumes(ctx, selector)
+	for _, volume := range volumes {
+		if record, isMember := members[volume.ID]; isMember {
+			committed = append(committed, newSnapshot(volume.Name, record))
+		}
+	}
+	return committed, err
+}
+
+// selectGroupPresent returns an instant during the call that has passed.
+func (s *Snapshots) selectGroupPresent(ctx context.Context) (clock.Timestamp, error) {
 	now, err := clock.ReadConfirmed(ctx, s.config.Clock)
 	if err != nil {
 		return 0, err

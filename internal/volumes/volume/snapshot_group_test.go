@@ -82,6 +82,17 @@ func TestGroupSnapshotCoversAllVolumesOrNone(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, created, repeated)
 
+	// The group is committed, so a later attempt must not fail on a volume that is moving away with its snapshot.
+	require.NoError(t, f.Catalog.RemoveSnapshot(f.ctx, f.getRecord("wal").ID, groupSnapshotName))
+	require.NoError(t, getError(f.Catalog.UpdateVolume(f.ctx, f.getRecord("wal"), func(record *catalog.Volume) error {
+		record.Leaving = id.NewRandom[id.Move]()
+		return nil
+	})))
+	request.Number++
+	repeated, err = sendAttempt()
+	require.NoError(t, err)
+	require.Equal(t, created[:2], repeated)
+
 	f.Log.Members.SetClusterVersion(version.Cluster2)
 	require.ErrorIs(t, getError(f.snapshotAllVolumes(f.ctx)), volume.ErrGroupsUnsupported)
 }
