@@ -27,13 +27,13 @@ type Standby struct {
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	SourceCluster  string                 `protobuf:"bytes,2,opt,name=source_cluster,json=sourceCluster,proto3" json:"source_cluster,omitempty"`
 	StandbyCluster string                 `protobuf:"bytes,3,opt,name=standby_cluster,json=standbyCluster,proto3" json:"standby_cluster,omitempty"`
-	// "copying", "following", "interrupted", "blocked" or "stopped".
+	// "copying", "following", "interrupted", "blocked", "stopped" or "promoted".
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// The standby has every write through this instant. Unset until the first copy is complete.
 	RecoveryTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=recovery_time,json=recoveryTime,proto3" json:"recovery_time,omitempty"`
 	// The age of recovery_time or, without one, of the standby.
 	LagSeconds float64 `protobuf:"fixed64,6,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
-	// The cause of the last three states.
+	// Why it does not follow or, once promoted, why its source is not known to be fenced.
 	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The number of earlier copies that are kept because the source has changed their history.
 	GuardCount uint64 `protobuf:"varint,8,opt,name=guard_count,json=guardCount,proto3" json:"guard_count,omitempty"`
@@ -382,6 +382,121 @@ func (x *CloneStandbyRequest) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type PromoteStandbysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// The default is the newest instant that all have.
+	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// States that no workload can write at the sources, so that they need not answer.
+	SourceIsStopped bool `protobuf:"varint,3,opt,name=source_is_stopped,json=sourceIsStopped,proto3" json:"source_is_stopped,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PromoteStandbysRequest) Reset() {
+	*x = PromoteStandbysRequest{}
+	mi := &file_varve_v1_standby_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteStandbysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteStandbysRequest) ProtoMessage() {}
+
+func (x *PromoteStandbysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_standby_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteStandbysRequest.ProtoReflect.Descriptor instead.
+func (*PromoteStandbysRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_standby_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PromoteStandbysRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *PromoteStandbysRequest) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *PromoteStandbysRequest) GetSourceIsStopped() bool {
+	if x != nil {
+		return x.SourceIsStopped
+	}
+	return false
+}
+
+type PromoteStandbysResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	PromotedTo *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=promoted_to,json=promotedTo,proto3" json:"promoted_to,omitempty"`
+	// The volumes whose source has not confirmed its fence to this request. It is fenced at its first contact.
+	UnfencedSourceCount uint64 `protobuf:"varint,2,opt,name=unfenced_source_count,json=unfencedSourceCount,proto3" json:"unfenced_source_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PromoteStandbysResponse) Reset() {
+	*x = PromoteStandbysResponse{}
+	mi := &file_varve_v1_standby_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteStandbysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteStandbysResponse) ProtoMessage() {}
+
+func (x *PromoteStandbysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_standby_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteStandbysResponse.ProtoReflect.Descriptor instead.
+func (*PromoteStandbysResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_standby_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PromoteStandbysResponse) GetPromotedTo() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PromotedTo
+	}
+	return nil
+}
+
+func (x *PromoteStandbysResponse) GetUnfencedSourceCount() uint64 {
+	if x != nil {
+		return x.UnfencedSourceCount
+	}
+	return 0
+}
+
 type DeleteStandbyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -394,7 +509,7 @@ type DeleteStandbyRequest struct {
 
 func (x *DeleteStandbyRequest) Reset() {
 	*x = DeleteStandbyRequest{}
-	mi := &file_varve_v1_standby_proto_msgTypes[6]
+	mi := &file_varve_v1_standby_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +521,7 @@ func (x *DeleteStandbyRequest) String() string {
 func (*DeleteStandbyRequest) ProtoMessage() {}
 
 func (x *DeleteStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_standby_proto_msgTypes[6]
+	mi := &file_varve_v1_standby_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +534,7 @@ func (x *DeleteStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStandbyRequest.ProtoReflect.Descriptor instead.
 func (*DeleteStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_standby_proto_rawDescGZIP(), []int{6}
+	return file_varve_v1_standby_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteStandbyRequest) GetName() string {
@@ -444,7 +559,7 @@ type DeleteStandbyResponse struct {
 
 func (x *DeleteStandbyResponse) Reset() {
 	*x = DeleteStandbyResponse{}
-	mi := &file_varve_v1_standby_proto_msgTypes[7]
+	mi := &file_varve_v1_standby_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +571,7 @@ func (x *DeleteStandbyResponse) String() string {
 func (*DeleteStandbyResponse) ProtoMessage() {}
 
 func (x *DeleteStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_standby_proto_msgTypes[7]
+	mi := &file_varve_v1_standby_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +584,7 @@ func (x *DeleteStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStandbyResponse.ProtoReflect.Descriptor instead.
 func (*DeleteStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_standby_proto_rawDescGZIP(), []int{7}
+	return file_varve_v1_standby_proto_rawDescGZIP(), []int{9}
 }
 
 var File_varve_v1_standby_proto protoreflect.FileDescriptor
@@ -503,15 +618,24 @@ const file_varve_v1_standby_proto_rawDesc = "" +
 	"\x13CloneStandbyRequest\x12\x18\n" +
 	"\astandby\x18\x01 \x01(\tR\astandby\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"M\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x8a\x01\n" +
+	"\x16PromoteStandbysRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12*\n" +
+	"\x11source_is_stopped\x18\x03 \x01(\bR\x0fsourceIsStopped\"\x8a\x01\n" +
+	"\x17PromoteStandbysResponse\x12;\n" +
+	"\vpromoted_to\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"promotedTo\x122\n" +
+	"\x15unfenced_source_count\x18\x02 \x01(\x04R\x13unfencedSourceCount\"M\n" +
 	"\x14DeleteStandbyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fdrop_history\x18\x02 \x01(\bR\vdropHistory\"\x17\n" +
-	"\x15DeleteStandbyResponse2\xc4\x02\n" +
+	"\x15DeleteStandbyResponse2\x9c\x03\n" +
 	"\x0eStandbyService\x12P\n" +
 	"\rCreateStandby\x12\x1e.varve.v1.CreateStandbyRequest\x1a\x1f.varve.v1.CreateStandbyResponse\x12M\n" +
 	"\fListStandbys\x12\x1d.varve.v1.ListStandbysRequest\x1a\x1e.varve.v1.ListStandbysResponse\x12?\n" +
-	"\fCloneStandby\x12\x1d.varve.v1.CloneStandbyRequest\x1a\x10.varve.v1.Volume\x12P\n" +
+	"\fCloneStandby\x12\x1d.varve.v1.CloneStandbyRequest\x1a\x10.varve.v1.Volume\x12V\n" +
+	"\x0fPromoteStandbys\x12 .varve.v1.PromoteStandbysRequest\x1a!.varve.v1.PromoteStandbysResponse\x12P\n" +
 	"\rDeleteStandby\x12\x1e.varve.v1.DeleteStandbyRequest\x1a\x1f.varve.v1.DeleteStandbyResponseB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
 
 var (
@@ -526,37 +650,43 @@ func file_varve_v1_standby_proto_rawDescGZIP() []byte {
 	return file_varve_v1_standby_proto_rawDescData
 }
 
-var file_varve_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_varve_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_varve_v1_standby_proto_goTypes = []any{
-	(*Standby)(nil),               // 0: varve.v1.Standby
-	(*CreateStandbyRequest)(nil),  // 1: varve.v1.CreateStandbyRequest
-	(*CreateStandbyResponse)(nil), // 2: varve.v1.CreateStandbyResponse
-	(*ListStandbysRequest)(nil),   // 3: varve.v1.ListStandbysRequest
-	(*ListStandbysResponse)(nil),  // 4: varve.v1.ListStandbysResponse
-	(*CloneStandbyRequest)(nil),   // 5: varve.v1.CloneStandbyRequest
-	(*DeleteStandbyRequest)(nil),  // 6: varve.v1.DeleteStandbyRequest
-	(*DeleteStandbyResponse)(nil), // 7: varve.v1.DeleteStandbyResponse
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
-	(*Volume)(nil),                // 9: varve.v1.Volume
+	(*Standby)(nil),                 // 0: varve.v1.Standby
+	(*CreateStandbyRequest)(nil),    // 1: varve.v1.CreateStandbyRequest
+	(*CreateStandbyResponse)(nil),   // 2: varve.v1.CreateStandbyResponse
+	(*ListStandbysRequest)(nil),     // 3: varve.v1.ListStandbysRequest
+	(*ListStandbysResponse)(nil),    // 4: varve.v1.ListStandbysResponse
+	(*CloneStandbyRequest)(nil),     // 5: varve.v1.CloneStandbyRequest
+	(*PromoteStandbysRequest)(nil),  // 6: varve.v1.PromoteStandbysRequest
+	(*PromoteStandbysResponse)(nil), // 7: varve.v1.PromoteStandbysResponse
+	(*DeleteStandbyRequest)(nil),    // 8: varve.v1.DeleteStandbyRequest
+	(*DeleteStandbyResponse)(nil),   // 9: varve.v1.DeleteStandbyResponse
+	(*timestamppb.Timestamp)(nil),   // 10: google.protobuf.Timestamp
+	(*Volume)(nil),                  // 11: varve.v1.Volume
 }
 var file_varve_v1_standby_proto_depIdxs = []int32{
-	8, // 0: varve.v1.Standby.recovery_time:type_name -> google.protobuf.Timestamp
-	8, // 1: varve.v1.Standby.guard_time:type_name -> google.protobuf.Timestamp
-	0, // 2: varve.v1.ListStandbysResponse.standbys:type_name -> varve.v1.Standby
-	8, // 3: varve.v1.CloneStandbyRequest.time:type_name -> google.protobuf.Timestamp
-	1, // 4: varve.v1.StandbyService.CreateStandby:input_type -> varve.v1.CreateStandbyRequest
-	3, // 5: varve.v1.StandbyService.ListStandbys:input_type -> varve.v1.ListStandbysRequest
-	5, // 6: varve.v1.StandbyService.CloneStandby:input_type -> varve.v1.CloneStandbyRequest
-	6, // 7: varve.v1.StandbyService.DeleteStandby:input_type -> varve.v1.DeleteStandbyRequest
-	2, // 8: varve.v1.StandbyService.CreateStandby:output_type -> varve.v1.CreateStandbyResponse
-	4, // 9: varve.v1.StandbyService.ListStandbys:output_type -> varve.v1.ListStandbysResponse
-	9, // 10: varve.v1.StandbyService.CloneStandby:output_type -> varve.v1.Volume
-	7, // 11: varve.v1.StandbyService.DeleteStandby:output_type -> varve.v1.DeleteStandbyResponse
-	8, // [8:12] is the sub-list for method output_type
-	4, // [4:8] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	10, // 0: varve.v1.Standby.recovery_time:type_name -> google.protobuf.Timestamp
+	10, // 1: varve.v1.Standby.guard_time:type_name -> google.protobuf.Timestamp
+	0,  // 2: varve.v1.ListStandbysResponse.standbys:type_name -> varve.v1.Standby
+	10, // 3: varve.v1.CloneStandbyRequest.time:type_name -> google.protobuf.Timestamp
+	10, // 4: varve.v1.PromoteStandbysRequest.time:type_name -> google.protobuf.Timestamp
+	10, // 5: varve.v1.PromoteStandbysResponse.promoted_to:type_name -> google.protobuf.Timestamp
+	1,  // 6: varve.v1.StandbyService.CreateStandby:input_type -> varve.v1.CreateStandbyRequest
+	3,  // 7: varve.v1.StandbyService.ListStandbys:input_type -> varve.v1.ListStandbysRequest
+	5,  // 8: varve.v1.StandbyService.CloneStandby:input_type -> varve.v1.CloneStandbyRequest
+	6,  // 9: varve.v1.StandbyService.PromoteStandbys:input_type -> varve.v1.PromoteStandbysRequest
+	8,  // 10: varve.v1.StandbyService.DeleteStandby:input_type -> varve.v1.DeleteStandbyRequest
+	2,  // 11: varve.v1.StandbyService.CreateStandby:output_type -> varve.v1.CreateStandbyResponse
+	4,  // 12: varve.v1.StandbyService.ListStandbys:output_type -> varve.v1.ListStandbysResponse
+	11, // 13: varve.v1.StandbyService.CloneStandby:output_type -> varve.v1.Volume
+	7,  // 14: varve.v1.StandbyService.PromoteStandbys:output_type -> varve.v1.PromoteStandbysResponse
+	9,  // 15: varve.v1.StandbyService.DeleteStandby:output_type -> varve.v1.DeleteStandbyResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_standby_proto_init() }
@@ -571,7 +701,7 @@ func file_varve_v1_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_standby_proto_rawDesc), len(file_varve_v1_standby_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

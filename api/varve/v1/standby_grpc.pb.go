@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StandbyService_CreateStandby_FullMethodName = "/varve.v1.StandbyService/CreateStandby"
-	StandbyService_ListStandbys_FullMethodName  = "/varve.v1.StandbyService/ListStandbys"
-	StandbyService_CloneStandby_FullMethodName  = "/varve.v1.StandbyService/CloneStandby"
-	StandbyService_DeleteStandby_FullMethodName = "/varve.v1.StandbyService/DeleteStandby"
+	StandbyService_CreateStandby_FullMethodName   = "/varve.v1.StandbyService/CreateStandby"
+	StandbyService_ListStandbys_FullMethodName    = "/varve.v1.StandbyService/ListStandbys"
+	StandbyService_CloneStandby_FullMethodName    = "/varve.v1.StandbyService/CloneStandby"
+	StandbyService_PromoteStandbys_FullMethodName = "/varve.v1.StandbyService/PromoteStandbys"
+	StandbyService_DeleteStandby_FullMethodName   = "/varve.v1.StandbyService/DeleteStandby"
 )
 
 // StandbyServiceClient is the client API for StandbyService service.
@@ -37,6 +38,9 @@ type StandbyServiceClient interface {
 	ListStandbys(ctx context.Context, in *ListStandbysRequest, opts ...grpc.CallOption) (*ListStandbysResponse, error)
 	// CloneStandby makes a writable volume from a standby in this cluster.
 	CloneStandby(ctx context.Context, in *CloneStandbyRequest, opts ...grpc.CallOption) (*Volume, error)
+	// PromoteStandbys makes volumes of the same names from standbys in this cluster, all at one instant.
+	// A repetition with the same names completes an interrupted request.
+	PromoteStandbys(ctx context.Context, in *PromoteStandbysRequest, opts ...grpc.CallOption) (*PromoteStandbysResponse, error)
 	// DeleteStandby ends a copy. It succeeds if there is none.
 	DeleteStandby(ctx context.Context, in *DeleteStandbyRequest, opts ...grpc.CallOption) (*DeleteStandbyResponse, error)
 }
@@ -79,6 +83,16 @@ func (c *standbyServiceClient) CloneStandby(ctx context.Context, in *CloneStandb
 	return out, nil
 }
 
+func (c *standbyServiceClient) PromoteStandbys(ctx context.Context, in *PromoteStandbysRequest, opts ...grpc.CallOption) (*PromoteStandbysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PromoteStandbysResponse)
+	err := c.cc.Invoke(ctx, StandbyService_PromoteStandbys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *standbyServiceClient) DeleteStandby(ctx context.Context, in *DeleteStandbyRequest, opts ...grpc.CallOption) (*DeleteStandbyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeleteStandbyResponse)
@@ -101,6 +115,9 @@ type StandbyServiceServer interface {
 	ListStandbys(context.Context, *ListStandbysRequest) (*ListStandbysResponse, error)
 	// CloneStandby makes a writable volume from a standby in this cluster.
 	CloneStandby(context.Context, *CloneStandbyRequest) (*Volume, error)
+	// PromoteStandbys makes volumes of the same names from standbys in this cluster, all at one instant.
+	// A repetition with the same names completes an interrupted request.
+	PromoteStandbys(context.Context, *PromoteStandbysRequest) (*PromoteStandbysResponse, error)
 	// DeleteStandby ends a copy. It succeeds if there is none.
 	DeleteStandby(context.Context, *DeleteStandbyRequest) (*DeleteStandbyResponse, error)
 	mustEmbedUnimplementedStandbyServiceServer()
@@ -121,6 +138,9 @@ func (UnimplementedStandbyServiceServer) ListStandbys(context.Context, *ListStan
 }
 func (UnimplementedStandbyServiceServer) CloneStandby(context.Context, *CloneStandbyRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloneStandby not implemented")
+}
+func (UnimplementedStandbyServiceServer) PromoteStandbys(context.Context, *PromoteStandbysRequest) (*PromoteStandbysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PromoteStandbys not implemented")
 }
 func (UnimplementedStandbyServiceServer) DeleteStandby(context.Context, *DeleteStandbyRequest) (*DeleteStandbyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteStandby not implemented")
@@ -200,6 +220,24 @@ func _StandbyService_CloneStandby_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StandbyService_PromoteStandbys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PromoteStandbysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StandbyServiceServer).PromoteStandbys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StandbyService_PromoteStandbys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StandbyServiceServer).PromoteStandbys(ctx, req.(*PromoteStandbysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StandbyService_DeleteStandby_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeleteStandbyRequest)
 	if err := dec(in); err != nil {
@@ -236,6 +274,10 @@ var StandbyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CloneStandby",
 			Handler:    _StandbyService_CloneStandby_Handler,
+		},
+		{
+			MethodName: "PromoteStandbys",
+			Handler:    _StandbyService_PromoteStandbys_Handler,
 		},
 		{
 			MethodName: "DeleteStandby",

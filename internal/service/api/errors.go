@@ -36,7 +36,7 @@ var errorCodes = []struct {
 		voter.ErrCreationRefused,
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed,
 		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
-		volume.ErrBackupIncomplete, standby.ErrRefused, standby.ErrPeerUnavailable,
+		volume.ErrBackupIncomplete, standby.ErrRefused, standby.ErrPeerUnavailable, standby.ErrSourceNotFenced,
 		volume.ErrRestoreSuperseded,
 	}},
 	{codes.DataLoss, []error{volume.ErrDataLost}},

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 )
 
 type standbyService struct {
@@ -33,6 +34,11 @@ func (s *standbyService) ListStandbys(ctx context.Context, request *varvev1.List
 
 func (s *standbyService) CloneStandby(ctx context.Context, request *varvev1.CloneStandbyRequest) (*varvev1.Volume, error) {
 	return formatVolumeResult(s.Standbys.Clone(ctx, request.Standby, request.Name, parseTimestamp(request.Time)))
+}
+
+func (s *standbyService) PromoteStandbys(ctx context.Context, request *varvev1.PromoteStandbysRequest) (*varvev1.PromoteStandbysResponse, error) {
+	result, err := s.Standbys.Promote(ctx, standby.PromoteRequest{Names: request.Names, Time: parseTimestamp(request.Time), IsSourceStopped: request.SourceIsStopped})
+	return &varvev1.PromoteStandbysResponse{PromotedTo: FormatTimestamp(result.Time), UnfencedSourceCount: uint64(result.UnfencedCount)}, err
 }
 
 func (s *standbyService) DeleteStandby(ctx context.Context, request *varvev1.DeleteStandbyRequest) (*varvev1.DeleteStandbyResponse, error) {

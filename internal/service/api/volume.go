@@ -108,12 +108,12 @@ func (s *volumeService) UndeleteVolume(ctx context.Context, request *varvev1.Und
 }
 
 func (s *volumeService) PurgeVolume(ctx context.Context, request *varvev1.PurgeVolumeRequest) (*varvev1.PurgeVolumeResponse, error) {
-	standbyCluster, err := s.Standbys.FindStandbyCluster(ctx, request.Name)
+	standbyClusters, err := s.Standbys.ListStandbyClusters(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
 	retainers, err := s.Volumes.Purge(ctx, request.Name)
-	if standbyCluster != "" {
+	for _, standbyCluster := range standbyClusters {
 		retainers = append(retainers, volume.Retainer{Kind: volume.RetainerStandby, Name: standbyCluster})
 	}
 	response := &varvev1.PurgeVolumeResponse{Name: request.Name}

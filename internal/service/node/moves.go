@@ -37,6 +37,7 @@ func (p *process) openMoves() error {
 	p.moves = migration.NewService(migration.Config{
 		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock,
 		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Handovers: handovers, Link: peerLink, Gateway: pulls,
+		ListPromotedLineages:         standbyRecords.ListPromotedLineages,
 		CheckNoStrays:                func(ctx context.Context) error { return p.repair.Load().CheckNoStrays(ctx) },
 		ListNodesWithUnreadableDisks: func(ctx context.Context) []id.Node { return p.repair.Load().ListNodesWithUnreadableDisks(ctx) },
 

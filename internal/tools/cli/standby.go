@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/retry"
@@ -17,11 +18,14 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 )
 
-const standbyPollInterval = 500 * time.Millisecond
+const (
+	standbyPollInterval = 500 * time.Millisecond
+	standbyTimeHelp     = `TIME is RFC 3339, "@" and Unix seconds, or an age such as "15m ago".`
+)
 
 func newStandbyCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "standby", Short: "Keep continuous copies of volumes in a paired cluster"}
-	command.AddCommand(newStandbyCreateCommand(app), newStandbyListCommand(app), newStandbyCloneCommand(app), newStandbyDeleteCommand(app))
+	command.AddCommand(newStandbyCreateCommand(app), newStandbyListCommand(app), newStandbyCloneCommand(app), newStandbyPromoteCommand(app), newStandbyDeleteCommand(app))
 	return command
 }
 
@@ -75,7 +79,7 @@ func (app *application) reportNewStandbys(ctx context.Context, cluster *client.C
 			return app.printStandbys(created)
 		}
 		for _, listed := range pending {
-			if listed.State == string(standby.Blocked) || listed.State == string(standby.Stopped) {
+			if listed.State != string(standby.Copying) && listed.State != string(standby.Interrupted) {
 				return fmt.Errorf("standby %q is %s: %s", listed.Name, listed.State, listed.Problem)
 			}
 		}
@@ -128,26 +132,29 @@ func convertLag(seconds float64) time.Duration {
 	return time.Duration(seconds * float64(time.Second)).Round(100 * time.Millisecond)
 }
 
+func resolveStandbyTime(ctx context.Context, cluster *client.Client, at units.Instant) (*timestamppb.Timestamp, error) {
+	if at.Kind == units.InstantSnapshot {
+		return nil, newUsageError("a standby has no snapshots; give the time of snapshot %q instead", at.Snapshot)
+	}
+	return resolveTime(ctx, cluster, "", at)
+}
+
 func newStandbyCloneCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "clone NAME NEW_NAME",
-		Short: "Create a writable volume from a standby in this cluster",
-		Long: "Create a writable volume from a standby in this cluster. The standby goes on, and the source need not answer.\n\n" +
-			`TIME is RFC 3339, "@" and Unix seconds, or an age such as "15m ago".`,
+		Use:     "clone NAME NEW_NAME",
+		Short:   "Create a writable volume from a standby in this cluster",
+		Long:    "Create a writable volume from a standby in this cluster. The standby goes on, and the source need not answer.\n\n" + standbyTimeHelp,
 		Example: `  varve standby clone orders orders-drill --cluster west --at "15m ago"`,
 		Args:    acceptNames(cobra.ExactArgs(2)),
 	}
 	var at units.Instant
 	addInstantFlag(command, &at, "at", "instant to copy (default: the newest that the standby has)")
 	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (*varvev1.Volume, error) {
-		if at.Kind == units.InstantSnapshot {
-			return nil, newUsageError("a standby has no snapshots; give the time of snapshot %q instead", at.Snapshot)
-		}
-		instant, err := resolveInstant(ctx, cluster, at)
+		instant, err := resolveStandbyTime(ctx, cluster, at)
 		if err != nil {
 			return nil, err
 		}
-		request := &varvev1.CloneStandbyRequest{Standby: arguments[0], Name: arguments[1], Time: instant.GetTime()}
+		request := &varvev1.CloneStandbyRequest{Standby: arguments[0], Name: arguments[1], Time: instant}
 		if request.Time == nil { // A repeated request must mean the same instant.
 			response, err := cluster.ListStandbys(ctx, &varvev1.ListStandbysRequest{})
 			if err != nil {

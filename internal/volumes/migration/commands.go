@@ -75,6 +75,9 @@ func (s *commands) markLeaving(ctx context.Context, move registry.Move) error {
 	}
 	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume, Name: move.Name}, func(record *catalog.Volume) error {
 		err := volume.CheckMovable(*record)
+		if record.Name != move.Name {
+			err = fmt.Errorf("%w: volume %q was renamed to %q, because its standby was promoted", ErrWrongState, move.Name, record.Name)
+		}
 		record.Leaving = move.ID
 		return err
 	}, s.Volumes.RequireNoRestorePlan(ctx, move.Name), s.Registry.ChangeMove(move.ID, newTransition(registry.Leaving, registry.Warming)))

@@ -73,8 +73,10 @@ type Config struct {
 	WaitUntilLossesAreChecked func(context.Context) error
 	// GetLossRevision, if set, lets a hydration end that wait by checking its own blocks. The revision changes with each loss.
 	GetLossRevision func(context.Context) (_ id.Revision, isSettled bool, _ error)
-	Disabled        gateway.Optimizations
-	Logger          *slog.Logger
+	// ListPromotedLineages, if set, returns the lineages whose standbys this cluster has promoted.
+	ListPromotedLineages func(context.Context) ([]id.Lineage, error)
+	Disabled             gateway.Optimizations
+	Logger               *slog.Logger
 }
 
 // Service runs the commands of moves and pairing on any node, and drives this node's share of the open moves.

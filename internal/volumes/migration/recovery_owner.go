@@ -51,6 +51,13 @@ func (s *ownerSelector) searchClusters(ctx context.Context, request searchReques
 		return result, err
 	}
 	result.Findings = ownership.DescribeCluster(s.Cluster, request.Lineages, volumes, slices.Collect(maps.Values(records)))
+	if s.ListPromotedLineages != nil {
+		promoted, err := s.ListPromotedLineages(ctx)
+		if err != nil {
+			return result, err
+		}
+		result.Findings.AddPromotions(s.Cluster, request.Lineages, promoted)
+	}
 	var targets []string
 	for _, peer := range peers {
 		if !slices.Contains(request.Asked, peer.Name) && (!restore.IsUnconfirmed || !slices.Contains(restore.DestroyedPeers, peer.Name)) {

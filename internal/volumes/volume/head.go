@@ -122,9 +122,10 @@ func (p *pinner) publishThroughPresent(ctx context.Context, volumeID id.Volume) 
 	return reading.Latest, err
 }
 
-// CloneHead creates the volume name with the state that selectInstant returns. That must read the record that retains the head.
-// If an identical request has made the clone and it was never attached, CloneHead returns it.
-func (l *Lifecycle) CloneHead(ctx context.Context, name string, selectInstant func(*catalog.Transaction) (HeadInstant, error)) (_ Info, err error) {
+// useHead calls use with the state that selectInstant returns, which is pinned during the call. selectInstant must read the record that retains the head.
+func (l *Lifecycle) useHead(
+	ctx context.Context, selectInstant func(*catalog.Transaction) (HeadInstant, error), use func(HeadInstant, catalog.Pin, *timeindex.View) error,
+) (err error) {
 	defer translateError(&err)
 	var source HeadInstant
 	pin := catalog.Pin{ID: id.NewRandom[id.Pin](), Purpose: catalog.PinClone, Owner: catalog.Member{Node: l.config.Self, Boot: l.config.Boot}}
@@ -137,21 +138,31 @@ func (l *Lifecycle) CloneHead(ctx context.Context, name string, selectInstant fu
 		return catalog.SetPin(pin)(tx)
 	})
 	if err != nil {
-		return Info{}, err
+		return err
 	}
 	view, err := l.pins.openView(ctx, pinnedState{pin: pin, time: source.Time})
 	if err != nil {
-		return Info{}, err
+		return err
 	}
-	volume := catalog.Volume{
-		ID: id.NewRandom[id.Volume](), Name: name, Retention: source.Head.Retention, Has512ByteSectors: source.Head.Has512ByteSectors,
-		Origin: fmt.Sprintf("%s/%d/", source.Volume, source.Time), OriginTime: source.Time, Ancestors: []id.Volume{source.Volume}, HasAllAncestors: true,
-	}
-	if volume.SizeBytes, err = roundSize(view.SizeBytes()); err != nil {
-		return Info{}, err
-	}
-	event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of standby %s at %s", source.Name, source.Time)}
-	return l.createVolume(ctx, volume, view, event, catalog.RequirePin(pin.ID))
+	return use(source, pin, view)
+}
+
+// CloneHead creates the volume name with the state that selectInstant returns.
+// If an identical request has made the clone and it was never attached, CloneHead returns it.
+func (l *Lifecycle) CloneHead(ctx context.Context, name string, selectInstant func(*catalog.Transaction) (HeadInstant, error)) (info Info, err error) {
+	err = l.useHead(ctx, selectInstant, func(source HeadInstant, pin catalog.Pin, view *timeindex.View) (err error) {
+		volume := catalog.Volume{
+			ID: id.NewRandom[id.Volume](), Name: name, Retention: source.Head.Retention, Has512ByteSectors: source.Head.Has512ByteSectors,
+			Origin: fmt.Sprintf("%s/%d/", source.Volume, source.Time), OriginTime: source.Time, Ancestors: []id.Volume{source.Volume}, HasAllAncestors: true,
+		}
+		if volume.SizeBytes, err = roundSize(view.SizeBytes()); err != nil {
+			return err
+		}
+		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of standby %s at %s", source.Name, source.Time)}
+		info, err = l.createVolume(ctx, volume, view, event, catalog.RequirePin(pin.ID))
+		return err
+	})
+	return info, err
 }
 
 // GetHorizon returns the instant before which retention has elapsed in this cluster. It is zero while the cluster is on hold.

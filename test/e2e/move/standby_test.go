@@ -2,6 +2,8 @@ package move_test
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,12 +102,59 @@ func TestStandbySurvivesFaultsAndTheLossOfItsSource(t *testing.T) {
 	last := listStandbys(t, f.b)
 	require.Zero(t, last[0].GuardCount+last[1].GuardCount)
 	f.b.Run(t, "cluster", "gc")
-	f.b.Run(t, "standby", "clone", "database", "database")
-	workload.RequirePrefix(t, f.b.AttachVolume(t, "database"), last[0].RecoveryTime)
-	workload.RequirePrefix(t, cloneStandby(t, f.b, "database", "middle", middle), middle)
+	f.b.Run(t, "standby", "clone", "database", "drill")
+	workload.RequirePrefix(t, f.b.AttachVolume(t, "drill"), last[0].RecoveryTime)
 	for instant, expected := range contentsByTime {
 		cloneStandby(t, f.b, "files", fmt.Sprint("files-", instant.UnixNano()), instant).RequireContent(t, 0, expected)
 	}
+	require.Contains(t, f.b.RequireFailure(t, 2, "standby", "promote", "database"), "--accept-loss")
+	instant := promoteStandbys(t, f.b, "database", "files", "--source-is-stopped")
+	require.Equal(t, slices.MinFunc([]time.Time{last[0].RecoveryTime, last[1].RecoveryTime}, time.Time.Compare), instant)
+	require.Equal(t, instant, promoteStandbys(t, f.b, "files", "database"))
 	f.b.Run(t, "standby", "delete", "database", "files")
 	require.Empty(t, listStandbys(t, f.b))
+	f.b.Run(t, "cluster", "gc")
+	workload.RequirePrefix(t, f.b.AttachVolume(t, "database"), instant)
+	workload.RequirePrefix(t, attachClone(t, f.b, "database", "middle", harness.FormatTime(middle)), middle)
+}
+
+func promoteStandbys(t *testing.T, cluster *harness.Cluster, arguments ...string) time.Time {
+	var result struct {
+		PromotedTo time.Time `json:"promoted_to"`
+	}
+	cluster.RunJSON(t, &result, append([]string{"standby", "promote", "--accept-loss"}, arguments...)...)
+	return result.PromotedTo
+}
+
+func TestPromotionFencesARunningSourceForGood(t *testing.T) {
+	f := startFixture(t, "--clusters", "a,b", "--wan-rtt", "30ms")
+	f.a.CreateVolume(t, "data", 2*harness.WorkloadSize, "--label", "tier=gold")
+	attachment, content := f.a.AttachVolume(t, "data"), harness.GenerateBytes(harness.WorkloadSize)
+	attachment.WriteBytes(t, harness.WorkloadSize, content)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	f.a.Run(t, "cluster", "backup", "--out", backupPath)
+	f.a.Run(t, "standby", "create", "--selector", "tier=gold", "--to", "b", "--wait")
+	workload := harness.StartWorkload(t, attachment, 1)
+	workload.WaitForWrites(t, 100)
+	promoteStandbys(t, f.b, "--selector", "tier=gold")
+	require.Error(t, workload.Stop(t))
+	require.Contains(t, f.a.RequireFailure(t, 1, "volume", "attach", "data"), "not found")
+	promoted := f.b.AttachVolume(t, "data")
+	workload.RequirePrefix(t, promoted, time.Now())
+
+	// The backup has neither the grant nor the fence.
+	for _, node := range f.a.StopAllNodes(t) {
+		if node.Cluster == "a" {
+			f.a.Run(t, "cluster", "restore", "--no-peers", backupPath, "--data-dir", node.DataDirectory)
+		}
+	}
+	f.a.StartAllNodes(t)
+	harness.WaitUntil(t, "the peer has answered", func() bool { return tryCollectGarbage(t, f.a) })
+	require.Contains(t, f.a.RequireFailure(t, 1, "volume", "attach", "data"), "not found")
+
+	f.b.Run(t, "standby", "create", "data", "--to", "a", "--wait")
+	promoteStandbys(t, f.a, "data")
+	returned := f.a.AttachVolume(t, "data")
+	workload.RequirePrefix(t, returned, time.Now())
+	returned.RequireContent(t, harness.WorkloadSize, content)
 }

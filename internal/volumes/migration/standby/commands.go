@@ -29,7 +29,7 @@ func (s *Service) handleCreate(ctx context.Context, peer string, request feedReq
 			return err
 		case !exists:
 			return cmp.Or(refusal, r.progress.Write(tx, request.Name, progress{}), r.standbys.Write(tx, request.Name, feed{
-				ID: request.ID, Name: request.Name, Peer: peer, CreatedAt: s.readTime(),
+				ID: request.ID, Name: request.Name, Peer: peer, Lineage: request.Lineage, CreatedAt: s.readTime(),
 				Volume: id.NewRandom[id.Volume](), Pin: id.NewRandom[id.Pin](), HoldPin: id.NewRandom[id.Pin](),
 			}))
 		case existing.Value.ID != request.ID || existing.Value.Peer != peer:
@@ -37,6 +37,9 @@ func (s *Service) handleCreate(ctx context.Context, peer string, request feedReq
 				volume.ErrExists, s.Cluster, request.Name)
 		}
 		current, _, err := r.progress.Read(tx, request.Name)
+		if done := current.Value.Promotion; done.To != 0 {
+			return fmt.Errorf("%w: cluster %q has promoted its standby of %q to %s", volume.ErrExists, s.Cluster, request.Name, done.To)
+		}
 		if err != nil || current.Value.Failure.State != Stopped {
 			return err
 		}
@@ -46,9 +49,24 @@ func (s *Service) handleCreate(ctx context.Context, peer string, request feedReq
 	return struct{}{}, err
 }
 
+func (s *Service) checkNameFree(ctx context.Context, name string) error {
+	if _, err := s.Catalog.GetVolumeByName(ctx, name); !errors.Is(err, catalog.ErrNotFound) {
+		return cmp.Or(err, s.newNameConflictError(name))
+	}
+	return nil
+}
+
+func (s *Service) newNameConflictError(name string) error {
+	return fmt.Errorf("%w: cluster %q has a volume %q, which may be deleted; delete and purge it there first", volume.ErrExists, s.Cluster, name)
+}
+
+func newNotFoundError(name string) error {
+	return fmt.Errorf("standby %.300q %w in this cluster; `varve standby list` shows the cluster of each", name, volume.ErrNotFound)
+}
+
 func (s *Service) checkNewStandby(ctx context.Context, request feedRequest) error {
-	if _, err := s.Catalog.GetVolumeByName(ctx, request.Name); !errors.Is(err, catalog.ErrNotFound) {
-		return cmp.Or(err, fmt.Errorf("%w: cluster %q has a volume %q, which may be deleted; delete and purge it there first", volume.ErrExists, s.Cluster, request.Name))
+	if err := s.checkNameFree(ctx, request.Name); err != nil {
+		return err
 	}
 	feeds := s.Records.cachedStandbys.getFeeds()
 	if other, exists := feeds[request.ID]; exists && other.Name != request.Name || s.Gateway.HasMove(ctx, request.ID) {
@@ -61,12 +79,13 @@ func (s *Service) checkNewStandby(ctx context.Context, request feedRequest) erro
 }
 
 // Delete drops a standby of this cluster with its history, if it exists. The source ends its grant if it answers.
-func (s *Service) Delete(ctx context.Context, name string) error {
+func (s *Service) Delete(ctx context.Context, name string, conditions ...catalog.Option) error {
 	r := s.Records
 	var deleted feed
-	_, err := s.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+	var done promotion
+	remove := func(tx *catalog.Transaction) error {
 		standby, current, err := r.readStandby(tx, name)
-		if deleted = standby; err != nil {
+		if deleted, done = standby, current.Promotion; err != nil {
 			return err
 		}
 		err = errors.Join(catalog.DeletePin(standby.Pin)(tx), catalog.DeletePin(standby.HoldPin)(tx), catalog.RequestErasure(standby.Volume)(tx))
@@ -74,11 +93,12 @@ func (s *Service) Delete(ctx context.Context, name string) error {
 			err = errors.Join(err, catalog.DeletePin(guarded.Pin)(tx))
 		}
 		return errors.Join(err, r.standbys.Remove(tx, name), r.progress.Remove(tx, name))
-	}, s.Volumes.RequireNoClusterHold())
+	}
+	_, err := s.Catalog.Transact(ctx, append([]catalog.Option{remove, s.Volumes.RequireNoClusterHold()}, conditions...)...)
 	if errors.Is(err, volume.ErrNotFound) {
 		return nil
 	}
-	if err == nil {
+	if err == nil && done.To == 0 {
 		// Otherwise the source lists the standby as stopped, until its own deletion.
 		_, _ = callPeer[struct{}](ctx, s, deleted.Peer, optionalPeerTimeout, endMethod, deleted.newRequest())
 	}
@@ -91,7 +111,7 @@ func (r *Records) readStandby(tx *catalog.Transaction, name string) (feed, progr
 	}
 	standby, exists, err := r.standbys.Read(tx, name)
 	if !exists {
-		return feed{}, progress{}, cmp.Or(err, fmt.Errorf("standby %q %w in this cluster; `varve standby list` shows the cluster of each", name, volume.ErrNotFound))
+		return feed{}, progress{}, cmp.Or(err, newNotFoundError(name))
 	}
 	current, _, err := r.progress.Read(tx, name)
 	return standby.Value, current.Value, err
@@ -99,14 +119,20 @@ func (r *Records) readStandby(tx *catalog.Transaction, name string) (feed, progr
 
 // Clone makes a writable volume from a standby of this cluster, at instant or, if that is zero, at its watermark.
 func (s *Service) Clone(ctx context.Context, name, newName string, instant clock.Timestamp) (volume.Info, error) {
-	return s.Volumes.CloneHead(ctx, newName, func(tx *catalog.Transaction) (volume.HeadInstant, error) {
-		standby, current, err := s.Records.readStandby(tx, name)
+	return s.Volumes.CloneHead(ctx, newName, s.Records.selectHeadInstant(name, instant))
+}
+
+// selectHeadInstant does not let the source shorten the retention of the resulting volume.
+func (r *Records) selectHeadInstant(name string, instant clock.Timestamp) func(*catalog.Transaction) (volume.HeadInstant, error) {
+	return func(tx *catalog.Transaction) (volume.HeadInstant, error) {
+		standby, current, err := r.readStandby(tx, name)
 		selected := volume.HeadInstant{Name: name, Volume: standby.Volume, Time: cmp.Or(instant, current.Head.Watermark)}
 		if err == nil {
 			selected.Head, err = current.selectHead(name, selected.Time)
 		}
+		selected.Head.Retention = max(selected.Head.Retention, current.MinRetention)
 		return selected, err
-	})
+	}
 }
 
 // selectHead returns the oldest head that has instant, which is the first that the source has sent for it.

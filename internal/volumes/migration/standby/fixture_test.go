@@ -57,11 +57,12 @@ func (exactClock) ListSteps(clock.StepNumber) clock.StepList             { retur
 
 // fixture is two paired clusters in one synctest bubble. The source has a volume, whose content at some instants is recorded.
 type fixture struct {
-	t               *testing.T
-	ctx             context.Context
-	source, standby *testCluster
-	listeners       sync.Map
-	contents        map[clock.Timestamp][]byte
+	t                      *testing.T
+	ctx                    context.Context
+	source, standby        *testCluster
+	listeners, connections sync.Map
+	isLinkCut              atomic.Bool
+	contents               map[clock.Timestamp][]byte
 }
 
 // testCluster has three nodes. The embedded service is that of the first, which also serves the peer.
@@ -115,8 +116,23 @@ func (f *fixture) startCluster(name string, clusterVersion version.Cluster) *tes
 }
 
 func (f *fixture) dialCluster(ctx context.Context, name string) (net.Conn, error) {
+	if f.isLinkCut.Load() {
+		return nil, errors.New("the link is cut")
+	}
 	listener, _ := f.listeners.Load(name)
-	return listener.(*bufconn.Listener).DialContext(ctx)
+	connection, err := listener.(*bufconn.Listener).DialContext(ctx)
+	if err == nil {
+		f.connections.Store(connection, true)
+	}
+	return connection, err
+}
+
+func (f *fixture) cutLink() (heal func()) {
+	f.isLinkCut.Store(true)
+	for connection := range f.connections.Range {
+		_ = connection.(net.Conn).Close() // It may be closed already.
+	}
+	return func() { f.isLinkCut.Store(false) }
 }
 
 func (c *testCluster) startComponents(node *pooltest.Node) {

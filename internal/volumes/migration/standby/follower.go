@@ -21,7 +21,8 @@ const (
 	// headTimeout includes the publish of the source's log.
 	headTimeout = 20 * time.Second
 	// maxRetryDelay is the longest pause after repeated failures.
-	maxRetryDelay = 5 * time.Second
+	maxRetryDelay       = 5 * time.Second
+	settledPollInterval = time.Minute
 	// reportedFailureCount failures in a row change the state. One is normal when a collection overtakes the fast path.
 	reportedFailureCount = 2
 )
@@ -75,8 +76,12 @@ func (f *follower) run(ctx context.Context) {
 	for delay := rand.N(f.Records.cachedStandbys.getPollInterval() / 2); retry.Sleep(ctx, delay) == nil; {
 		start := time.Now()
 		current, err := f.Records.progress.Get(ctx, f.standby.Name)
+		step := f.advanceHead
+		if current.Value.Promotion.To != 0 {
+			step = f.settlePromotion
+		}
 		if err == nil {
-			if err = f.advanceHead(ctx, current); err != nil && ctx.Err() == nil {
+			if err = step(ctx, current); err != nil && ctx.Err() == nil {
 				f.handleFailure(ctx, current, err)
 			}
 		}
@@ -84,6 +89,9 @@ func (f *follower) run(ctx context.Context) {
 			f.failureCount, f.progressTime = 0, time.Now()
 		}
 		delay = max(f.Records.cachedStandbys.getPollInterval()-time.Since(start), min(time.Duration(f.failureCount)*time.Second/2, maxRetryDelay))
+		if current.Value.Promotion.IsSettled {
+			delay = settledPollInterval
+		}
 	}
 }
 

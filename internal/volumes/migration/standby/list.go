@@ -31,6 +31,8 @@ const (
 	Blocked State = "blocked"
 	// Stopped means that one cluster has deleted its record, or the source its volume.
 	Stopped State = "stopped"
+	// Promoted means that a volume has taken its place. It has a problem until the source has confirmed its fence.
+	Promoted State = "promoted"
 )
 
 // maxCauseLength bounds text that a peer can choose.
@@ -63,6 +65,9 @@ type report struct {
 
 func (p progress) newReport() report {
 	result := report{Failure: p.Failure, Watermark: p.Head.Watermark, GuardCount: len(p.Guards)}
+	if p.Promotion.To != 0 {
+		result.Failure.State, result.Watermark = Promoted, p.Promotion.To
+	}
 	if len(p.Guards) > 0 {
 		result.GuardTime, result.GuardReason = p.Guards[0].Head.Watermark, p.Guards[0].Reason
 	}
@@ -74,10 +79,14 @@ func (s *Service) describeFeed(described feed, sourceCluster, standbyCluster str
 	if reported.Watermark == 0 {
 		state = Copying
 	}
+	lag := max(0, s.readTime().Sub(cmp.Or(reported.Watermark, described.CreatedAt)))
+	if reported.Failure.State == Promoted {
+		lag = 0
+	}
 	return Info{
 		Name: described.Name, SourceCluster: sourceCluster, StandbyCluster: standbyCluster,
 		State: State(sanitizeText(string(cmp.Or(reported.Failure.State, state)))), Problem: sanitizeText(reported.Failure.Cause),
-		Watermark: reported.Watermark, Lag: max(0, s.readTime().Sub(cmp.Or(reported.Watermark, described.CreatedAt))),
+		Watermark: reported.Watermark, Lag: lag,
 		GuardCount: reported.GuardCount, GuardTime: reported.GuardTime, GuardReason: sanitizeText(reported.GuardReason),
 	}
 }

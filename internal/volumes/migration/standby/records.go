@@ -22,6 +22,8 @@ type feed struct {
 	Name, Peer string
 	// Volume is the source's volume or, in the standby cluster, a random ID that groups the pins.
 	Volume id.Volume
+	// Lineage is that of the source's volume.
+	Lineage id.Lineage
 	// Pin retains the root of a slow copy at the source, and the head in the standby cluster.
 	Pin id.Pin
 	// HoldPin has the GC hold of a slow copy in the standby cluster.
@@ -39,6 +41,8 @@ type progress struct {
 	Guards []guard `cbor:",omitempty"`
 	// Failure is zero while the last attempt has succeeded.
 	Failure failure `cbor:",omitzero"`
+	// Promotion is zero while the standby follows.
+	Promotion promotion `cbor:",omitzero"`
 }
 
 // guard is a former head, whose history the next one has changed.
@@ -60,6 +64,8 @@ type Records struct {
 	progress         *catalog.Collection[progress]
 	// watermarks has, at the source, a recent watermark of each grant's standby.
 	watermarks *catalog.Collection[clock.Timestamp]
+	// promotedLineages is never pruned.
+	promotedLineages *catalog.Collection[id.Lineage]
 
 	cachedGrants, cachedStandbys feedCache
 }
@@ -71,6 +77,8 @@ func NewRecords(metadata *catalog.Catalog) *Records {
 		standbys:   catalog.NewCollection[feed](metadata, "standby"),
 		progress:   catalog.NewCollection[progress](metadata, "standby-progress"),
 		watermarks: catalog.NewCollection[clock.Timestamp](metadata, "standby-watermark"),
+
+		promotedLineages: catalog.NewCollection[id.Lineage](metadata, "standby-promotion"),
 	}
 }
 

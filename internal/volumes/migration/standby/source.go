@@ -19,8 +19,9 @@ const watermarkIntervalCount = 10
 
 // feedRequest names a standby in a call to its other cluster.
 type feedRequest struct {
-	ID   id.Move
-	Name string
+	ID      id.Move
+	Name    string
+	Lineage id.Lineage
 }
 
 type headRequest struct {
@@ -31,17 +32,23 @@ type headRequest struct {
 	NeedsPin, ReleasesPin bool `cbor:",omitempty"`
 }
 
-func (f feed) newRequest() feedRequest { return feedRequest{ID: f.ID, Name: f.Name} }
+func (f feed) newRequest() feedRequest {
+	return feedRequest{ID: f.ID, Name: f.Name, Lineage: f.Lineage}
+}
 
 // Create makes peer keep a standby of a volume. A repetition changes nothing, and a stopped standby of that volume continues.
 func (s *Service) Create(ctx context.Context, name, peer string) error {
-	source, err := s.Volumes.Get(ctx, name)
+	info, err := s.Volumes.Get(ctx, name)
 	if err := cmp.Or(err, id.ValidateName(peer), s.checkClusterVersion(ctx)); err != nil {
+		return err
+	}
+	source, err := s.Catalog.GetVolume(ctx, info.ID)
+	if err != nil {
 		return err
 	}
 	grant := feed{
 		ID: id.Move(xxhash.Sum64String(fmt.Sprintf("standby/%s/%s", source.ID, peer))), Name: name, Peer: peer,
-		Volume: source.ID, Pin: id.NewRandom[id.Pin](), CreatedAt: s.readTime(),
+		Volume: source.ID, Lineage: source.GetLineage(), Pin: id.NewRandom[id.Pin](), CreatedAt: s.readTime(),
 	}
 	stored, err := s.Records.grants.Update(ctx, name, func(stored *feed, exists bool) error {
 		if !exists {
@@ -51,7 +58,7 @@ func (s *Service) Create(ctx context.Context, name, peer string) error {
 				volume.ErrExists, name, stored.Peer)
 		}
 		return nil
-	}, catalog.RequireVolume(catalog.Volume{ID: source.ID}, volume.CheckHasHead))
+	}, catalog.RequireVolume(source, volume.CheckHasHead))
 	if err != nil {
 		return err
 	}
@@ -70,10 +77,17 @@ func (s *Service) StopFeed(ctx context.Context, name string) error {
 	return s.removeGrant(ctx, grant.Value)
 }
 
-// FindStandbyCluster returns the peer that has a grant for name, or the empty string.
-func (s *Service) FindStandbyCluster(ctx context.Context, name string) (string, error) {
-	grant, err := s.Records.grants.Get(ctx, name)
-	return grant.Value.Peer, ignoreNotFound(err)
+// ListStandbyClusters returns the clusters with a standby that keeps data of the volume name. That is this one after a promotion.
+func (s *Service) ListStandbyClusters(ctx context.Context, name string) (clusters []string, _ error) {
+	grant, grantErr := s.Records.grants.Get(ctx, name)
+	if grantErr == nil {
+		clusters = append(clusters, grant.Value.Peer)
+	}
+	local, localErr := s.Records.progress.Get(ctx, name)
+	if local.Value.Promotion.To != 0 {
+		clusters = append(clusters, s.Cluster)
+	}
+	return clusters, cmp.Or(ignoreNotFound(grantErr), ignoreNotFound(localErr))
 }
 
 func (s *Service) removeGrant(ctx context.Context, grant feed) error {
@@ -123,11 +137,17 @@ func (s *Service) handleHead(ctx context.Context, peer string, request headReque
 		}
 	}
 	head, err := s.Volumes.PublishHead(ctx, grant.Volume, pinRoot)
-	if errors.Is(err, catalog.ErrNotFound) || errors.Is(err, volume.ErrDeleted) {
-		stopErr := fmt.Errorf("%w: volume %q was deleted in cluster %q, or has moved away", errStopped, grant.Name, s.Cluster)
-		return head, cmp.Or(s.Catalog.RemovePin(ctx, grant.Pin), stopErr)
+	if err = s.translateMissingVolume(grant, err); errors.Is(err, errStopped) {
+		return head, cmp.Or(s.Catalog.RemovePin(ctx, grant.Pin), err)
 	}
 	return head, err
+}
+
+func (s *Service) translateMissingVolume(grant feed, err error) error {
+	if errors.Is(err, catalog.ErrNotFound) || errors.Is(err, volume.ErrDeleted) {
+		return fmt.Errorf("%w: volume %q was deleted in cluster %q, or has moved away", errStopped, grant.Name, s.Cluster)
+	}
+	return err
 }
 
 // recordWatermark lets the source show a lag while the link is down.

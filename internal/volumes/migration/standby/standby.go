@@ -8,6 +8,8 @@
 //   - The first state that a standby received for an instant stays readable for its minimum retention,
 //     whatever the source sends later. A head that would change it leaves the previous one as a guard.
 //   - No request of a peer shortens or deletes a standby.
+//   - A promotion needs the source's answer that it has fenced its writer, or the statement that it is stopped.
+//     It starts a new lineage, so the source's later writes are never merged.
 //   - Any node can follow any standby, also concurrently. Which node does affects only speed.
 package standby
 
@@ -40,15 +42,17 @@ var (
 	ErrRefused         = transport.NewError(0x0870, "cannot keep a standby")
 	ErrPeerUnavailable = transport.NewError(0x0871, "the peer cluster does not answer")
 	errStopped         = transport.NewError(0x0872, "the source has stopped the copy")
+	ErrSourceNotFenced = transport.NewError(0x0873, "the source may still accept writes")
 	errInvalidHead     = errors.New("the source has sent an invalid state")
 )
 
 // The source calls the first two methods of the standby cluster, which calls the others.
 var (
-	createMethod = transport.Method{Code: 0x0870, Name: "standby.create"}
-	listMethod   = transport.Method{Code: 0x0871, Name: "standby.list"}
-	headMethod   = transport.Method{Code: 0x0872, Name: "standby.head"}
-	endMethod    = transport.Method{Code: 0x0873, Name: "standby.end"}
+	createMethod    = transport.Method{Code: 0x0870, Name: "standby.create"}
+	listMethod      = transport.Method{Code: 0x0871, Name: "standby.list"}
+	headMethod      = transport.Method{Code: 0x0872, Name: "standby.head"}
+	endMethod       = transport.Method{Code: 0x0873, Name: "standby.end"}
+	supersedeMethod = transport.Method{Code: 0x0874, Name: "standby.supersede"}
 )
 
 const (
@@ -91,6 +95,7 @@ func NewService(config Config) *Service {
 	link.Handle(s.Link, listMethod, s.handleList)
 	link.Handle(s.Link, headMethod, s.handleHead)
 	link.Handle(s.Link, endMethod, s.handleEnd)
+	link.Handle(s.Link, supersedeMethod, s.handleSupersede)
 	return s
 }
 

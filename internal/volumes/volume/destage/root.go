@@ -23,7 +23,14 @@ func (s *Service) OpenIndex(ctx context.Context, root block.Hash, imports []id.M
 func (s *Service) CreateRoot(
 	ctx context.Context, imports []id.Move, change timeindex.Change, commit func(root block.Hash, requireFloor catalog.Option) error,
 ) error {
-	index, err := s.OpenIndex(ctx, block.Hash{}, imports, pool.GetOptions{})
+	return s.ExtendRoot(ctx, block.Hash{}, imports, change, commit)
+}
+
+// ExtendRoot is CreateRoot for the index at base, which must stay pinned.
+func (s *Service) ExtendRoot(
+	ctx context.Context, base block.Hash, imports []id.Move, change timeindex.Change, commit func(root block.Hash, requireFloor catalog.Option) error,
+) error {
+	index, err := s.OpenIndex(ctx, base, imports, pool.GetOptions{})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,81 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/data/timeindex"
+)
+
+// maxSupersededPrefixLength leaves room in a name for the suffix of a superseded volume.
+const maxSupersededPrefixLength = 200
+
+// PromoteHead creates a volume with the name and the history of a standby, restored to the instant that selectInstant returns.
+// It starts a new lineage, and refuses the instants after the watermark, at which the source may have had further writes.
+func (l *Lifecycle) PromoteHead(ctx context.Context, selectInstant func(*catalog.Transaction) (HeadInstant, error), steps ...catalog.Option) error {
+	return l.useHead(ctx, selectInstant, func(source HeadInstant, pin catalog.Pin, view *timeindex.View) error {
+		newest, err := l.pins.openView(ctx, pinnedState{pin: pin, isNewest: true})
+		if err != nil {
+			return err
+		}
+		now, err := clock.ReadConfirmed(ctx, l.config.Clock)
+		if err != nil {
+			return err
+		}
+		head := source.Head
+		stamp := max(head.Watermark+1, now.Latest)
+		// CreatedAt precedes the history, because a group restore skips the volumes that were created after its instant.
+		volume := catalog.Volume{
+			ID: id.NewRandom[id.Volume](), Name: source.Name, Retention: head.Retention, Labels: head.Labels, Has512ByteSectors: head.Has512ByteSectors,
+			CreatedAt: head.EarliestTime, EarliestTime: head.EarliestTime, PublishedTime: stamp,
+		}
+		if volume.SizeBytes, err = roundSize(max(view.SizeBytes(), min(newest.SizeBytes(), MaxSizeBytes))); err != nil {
+			return err
+		}
+		volume.StartLineage()
+		for _, refused := range append(head.RefusedTimes, clock.Interval{Earliest: head.Watermark + 1, Latest: stamp - 1}) {
+			refused = clock.Interval{Earliest: max(refused.Earliest, head.EarliestTime), Latest: min(refused.Latest, stamp-1)}
+			if refused.Earliest <= refused.Latest {
+				volume.AddAmbiguousTimes(refused)
+			}
+		}
+		event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: "to " + source.Time.String() + " by the promotion of a standby"}
+		change := timeindex.Change{Time: stamp, SizeBytes: volume.SizeBytes, RestoreTo: view, Events: []timeindex.Event{event}}
+		if err := clock.WaitUntilPast(ctx, l.config.Clock, stamp); err != nil {
+			return err
+		}
+		return l.destage.ExtendRoot(ctx, head.Root, nil, change, func(root block.Hash, requireFloor catalog.Option) error {
+			volume.Root = root
+			_, err := l.config.Catalog.CreateVolume(ctx, volume, append([]catalog.Option{requireFloor, catalog.RequirePin(pin.ID)}, steps...)...)
+			return err
+		})
+	})
+}
+
+// Supersede fences the writer of a volume whose standby takes its place. The volume remains, on hold and in a new lineage,
+// as NAME-superseded-ID, so no workload that knows name reaches it again. A repetition completes the fence.
+func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name string) (newName string, _ error) {
+	volume, err := f.config.Catalog.GetVolume(ctx, volumeID)
+	if err != nil {
+		return "", err
+	}
+	if volume.GetClaimedName() != name {
+		return volume.Name, f.resumeFence(ctx, volume)
+	}
+	newName = fmt.Sprintf("%.*s-superseded-%s", maxSupersededPrefixLength, name, volumeID)
+	_, err = f.Fence(ctx, volume, func(volume *catalog.Volume) error {
+		if isPurged(*volume) {
+			return checkNotDeleted(*volume)
+		}
+		if volume.Name != newName {
+			volume.StartLineage()
+		}
+		volume.Name, volume.Hold = newName, true
+		return checkNotLeaving(*volume)
+	})
+	return newName, ignoreFullPool(err)
+}
