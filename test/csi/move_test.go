@@ -112,6 +112,23 @@ func TestClaimWithoutAnnotationGetsItsMovedVolume(t *testing.T) {
 		requirePending(t, destination, f.applyClaim("shop", "released", ""), "its last claim was deleted")
 		require.Equal(t, single.id, destination.provisionVolume(t, f.applyClaim("shop", "released", adoptAnnotation)).id)
 	})
+	t.Run("promoted standby", func(t *testing.T) {
+		unpaired := f.applyClaim("shop", "unprotected", "")
+		unpaired.Parameters["standbyCluster"] = "c"
+		_, err := source.CreateVolume(harness.NewContext(t), unpaired)
+		requireCode(t, codes.Unavailable, err)
+		require.ErrorContains(t, err, `"c" is not a peer`)
+
+		request := f.applyClaim("shop", "protected", "")
+		request.Parameters["standbyCluster"] = "b"
+		volume := source.provisionVolume(t, request)
+		harness.WaitUntil(t, "the standby follows", func() bool { return strings.Contains(west.Run(t, "standby", "list"), "following") })
+		clusters.Run(t, "volume", "label", volume.id, "csi.varve.io/adopt-in=b/other")
+		west.Run(t, "standby", "promote", "--selector", "claim=protected", "--accept-loss")
+		requirePending(t, destination, f.applyClaim("shop", "protected", ""), "varve --cluster b volume label "+volume.id+" csi.varve.io/adopt-in=b/shop")
+		west.Run(t, "volume", "label", volume.id, "csi.varve.io/adopt-in=b/shop")
+		require.Equal(t, volume.id, destination.provisionVolume(t, f.applyClaim("shop", "protected", "")).id)
+	})
 	t.Run("refusals", func(t *testing.T) {
 		volume, foreign := provisionAtSource("taken"), source.provisionVolume(t, f.applyClaim("other", "foreign", ""))
 		destination.provisionVolume(t, f.applyClaim("shop", "taken", ""))

@@ -72,6 +72,7 @@ storageClasses:
     fsType: ext4
     retention: 7d
     # sectorSize: 4096
+    # standbyCluster: west
     reclaimPolicy: Delete
     isDefault: false
     # Without discard, deleted files keep their blocks in the pool. For XFS, the driver trims instead of passing it to the kernel.

@@ -87,7 +87,7 @@ var policy = map[string]methodRule{
 	varvev1.MoveService_RemovePeer_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
 
 	varvev1.StandbyService_ListStandbys_FullMethodName:    {roles: observers},
-	varvev1.StandbyService_CreateStandby_FullMethodName:   {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.StandbyService_CreateStandby_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.StandbyService_CloneStandby_FullMethodName:    {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.StandbyService_DeleteStandby_FullMethodName:   {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.StandbyService_PromoteStandbys_FullMethodName: {roles: administrators, isAudited: true, ordersAttempts: true},

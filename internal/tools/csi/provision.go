@@ -44,12 +44,23 @@ func (s *controllerService) CreateVolume(ctx context.Context, request *spec.Crea
 	}
 	defer unlock()
 	volume, err := s.provisionVolume(ctx, parsed)
+	if err == nil && parsed.standbyCluster != "" && !volume.HasMoved { // A volume that has arrived may need its blocks for days.
+		err = s.createStandby(ctx, volume.Name, parsed.standbyCluster)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &spec.CreateVolumeResponse{
 		Volume: &spec.Volume{VolumeId: volume.Name, CapacityBytes: int64(volume.SizeBytes), ContentSource: parsed.source},
 	}, nil
+}
+
+// createStandby fails with a code that is not final, because the volume exists and the provisioner must not forget it.
+func (s *controllerService) createStandby(ctx context.Context, name, cluster string) error {
+	if _, err := s.Cluster.CreateStandby(ctx, &varvev1.CreateStandbyRequest{Name: name, StandbyCluster: cluster}); err != nil {
+		return status.Errorf(codes.Unavailable, "create the standby of volume %q in cluster %q: %s", name, cluster, status.Convert(err).Message())
+	}
+	return nil
 }
 
 func (s *controllerService) parseCreateRequest(request *spec.CreateVolumeRequest) (parsed provisionRequest, err error) {

@@ -13,14 +13,16 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/units"
 )
 
 const (
 	defaultSizeBytes = 1 << 30
 
-	retentionParameter  = "retention"
-	sectorSizeParameter = "sectorSize"
+	retentionParameter      = "retention"
+	sectorSizeParameter     = "sectorSize"
+	standbyClusterParameter = "standbyCluster"
 	// The sidecars add parameters with this prefix.
 	sidecarPrefix      = "csi.storage.k8s.io/"
 	namespaceParameter = sidecarPrefix + "pvc/namespace"
@@ -83,6 +85,7 @@ type volumeParameters struct {
 	retention        *durationpb.Duration
 	sectorSize       block.SectorSize
 	namespace, claim string
+	standbyCluster   string
 }
 
 func parseVolumeParameters(parameters map[string]string) (volumeParameters, error) {
@@ -100,7 +103,13 @@ func parseVolumeParameters(parameters map[string]string) (volumeParameters, erro
 			return parsed, status.Errorf(codes.InvalidArgument, "parameter %s: %v", sectorSizeParameter, err)
 		}
 	}
-	return parsed, rejectUnknownParameters(parameters, retentionParameter, sectorSizeParameter)
+	if text, isSet := parameters[standbyClusterParameter]; isSet {
+		if err := id.ValidateName(text); err != nil {
+			return parsed, status.Errorf(codes.InvalidArgument, "parameter %s: %v", standbyClusterParameter, err)
+		}
+		parsed.standbyCluster = text
+	}
+	return parsed, rejectUnknownParameters(parameters, retentionParameter, sectorSizeParameter, standbyClusterParameter)
 }
 
 func rejectUnknownParameters(parameters map[string]string, knownKeys ...string) error {

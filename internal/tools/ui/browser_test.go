@@ -175,6 +175,7 @@ func TestPageShowsOutageAndRecovers(t *testing.T) {
 	page := openPage(t, cluster)
 	page.runActions(chromedp.Click("#volumes tr:nth-child(2) a"))
 	page.waitForText("#nodes .success", "up")
+	page.waitForText("#totals", "Largest standby lag6.5 s")
 	cluster.isUnreachable.Store(true)
 	page.waitForText("#health", "unreachable")
 	page.waitForText("#history-error", markup)

@@ -81,6 +81,7 @@ func (c *fakeCluster) GetStatus(context.Context, *varvev1.GetStatusRequest, ...g
 	result := &varvev1.ClusterStatus{
 		Cluster: c.GetClusterName(), Healthy: true, CatalogAvailable: !c.lacksCatalog.Load(),
 		VolumeCount: 12_000, LogicalBytes: 12_000 * 200 << 30, UniqueBytes: 9 << 40, PhysicalBytes: 10 << 40,
+		StandbyCount: 4000, MaxStandbyLagSeconds: 6.5,
 	}
 	for index := range 5 {
 		result.Nodes = append(result.Nodes, &varvev1.NodeStatus{

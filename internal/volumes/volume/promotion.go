@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/claimlabels"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -32,7 +33,9 @@ func (l *Lifecycle) PromoteHead(ctx context.Context, selectInstant func(*catalog
 		volume := catalog.Volume{
 			ID: id.NewRandom[id.Volume](), Name: source.Name, Retention: head.Retention, Labels: head.Labels, Has512ByteSectors: head.Has512ByteSectors,
 			CreatedAt: head.EarliestTime, EarliestTime: head.EarliestTime, PublishedTime: stamp,
+			FormerIDs: []id.Volume{source.Volume}, // A Kubernetes claim waits for a volume that has arrived, instead of getting an empty one.
 		}
+		delete(volume.Labels, claimlabels.GrantLabel) // Only this cluster's operators choose its namespace.
 		if volume.SizeBytes, err = roundSize(max(view.SizeBytes(), min(newest.SizeBytes(), MaxSizeBytes))); err != nil {
 			return err
 		}
@@ -43,7 +46,7 @@ func (l *Lifecycle) PromoteHead(ctx context.Context, selectInstant func(*catalog
 				volume.AddAmbiguousTimes(refused)
 			}
 		}
-		event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: "to " + source.Time.String() + " by the promotion of a standby"}
+		event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: "to " + source.Time.String() + "; promotion of a standby"}
 		change := timeindex.Change{Time: stamp, SizeBytes: volume.SizeBytes, RestoreTo: view, Events: []timeindex.Event{event}}
 		if err := clock.WaitUntilPast(ctx, l.config.Clock, stamp); err != nil {
 			return err

@@ -75,7 +75,7 @@ type Info struct {
 	LogNodes []id.Node
 	// Hydrated is false while blocks may still be in another cluster only.
 	Hydrated bool
-	// HasMoved means that the volume has arrived by a move.
+	// HasMoved means that the volume has arrived by a move or a promotion.
 	HasMoved bool
 	// SourceInstant is the instant that a clone has copied, and zero for any other volume.
 	SourceInstant Instant

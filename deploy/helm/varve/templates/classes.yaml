@@ -24,6 +24,9 @@ parameters:
   {{- with $class.sectorSize }}
   sectorSize: {{ quote . }}
   {{- end }}
+  {{- with $class.standbyCluster }}
+  standbyCluster: {{ quote . }}
+  {{- end }}
 {{- end }}
 {{- if include "varve.hasSnapshots" . }}
 ---

@@ -39,6 +39,10 @@ function renderStatus(status) {
     "Unique data": formatBytes(status.unique_bytes),
     "On disk": formatDiskBytes(status),
   };
+  if (status.standby_count > 0) {
+    totals["Standbys"] = formatCount(status.standby_count);
+    totals["Largest standby lag"] = status.max_standby_lag_seconds > 0 ? formatDuration(status.max_standby_lag_seconds) : "none";
+  }
   getElement("totals").replaceChildren(...Object.entries(totals).map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));
   const waits = status.waiting_recoveries.map((wait) => `The recovery of ${wait.subject} waits for ${wait.waiting_for.join(", ")}`);

@@ -212,9 +212,10 @@ func (s *Service) promoteMember(ctx context.Context, standby feed, decided promo
 		if err != nil || current.Promotion.To != 0 {
 			return cmp.Or(err, catalog.ErrExists)
 		}
-		current.Promotion, current.Failure = decided, failure{}
+		promoted := standby
+		promoted.IsPromoted, current.Promotion, current.Failure = true, decided, failure{}
 		return errors.Join(
-			r.progress.Write(tx, standby.Name, current), catalog.DeletePin(standby.HoldPin)(tx),
+			r.standbys.Write(tx, standby.Name, promoted), r.progress.Write(tx, standby.Name, current), catalog.DeletePin(standby.HoldPin)(tx),
 			r.promotedLineages.Write(tx, fmt.Sprintf("%016x", uint64(standby.Lineage)), standby.Lineage))
 	})
 	if !errors.Is(err, catalog.ErrExists) {

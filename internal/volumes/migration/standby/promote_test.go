@@ -2,6 +2,8 @@ package standby
 
 import (
 	"bytes"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -172,4 +174,27 @@ func TestGroupInstantPrecedesTheRangesThatAnyMemberRefuses(t *testing.T) {
 	require.ErrorIs(t, err, volume.ErrTimeOutOfRange)
 	_, err = selectInstant(append(members, newMember(90, clock.Interval{Earliest: -5, Latest: 90})), 0)
 	require.ErrorIs(t, err, volume.ErrTimeOutOfRange)
+}
+
+func TestPromotionEndsACopyInProgress(t *testing.T) {
+	runWithClusters(t, time.Hour, version.MaxCluster, func(t *testing.T, f *fixture) {
+		f.writeBlocks(1)
+		f.createStandby()
+		f.waitForPresent()
+		heal := f.cutLink()
+		f.writeBlocks(10)
+		f.waitForState(Interrupted)
+		healAgain := make(chan func(), 1)
+		cutOnce := sync.OnceFunc(func() { healAgain <- f.cutLink() })
+		f.standby.onSpaceCheck.Store(new(func() bool {
+			cutOnce()
+			return false
+		}))
+		heal()
+		defer (<-healAgain)()
+		time.Sleep(time.Second) // The slow path now waits for the link.
+		_, err := f.standby.Promote(f.ctx, PromoteRequest{Names: []string{volumeName}, IsSourceStopped: true})
+		require.NoError(t, err)
+		f.waitForStandby("calls for the fence", func(info Info) bool { return strings.Contains(info.Problem, "not known to be fenced") })
+	})
 }

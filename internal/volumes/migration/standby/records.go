@@ -14,7 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
-// feed is one cluster's constant record of a standby: the source's grant, or the standby itself. Every node watches
+// feed is one cluster's record of a standby: the source's grant, or the standby itself. Every node watches
 // these records. Field names are part of the stored format, here and in the types below.
 type feed struct {
 	// ID authorizes pulls, as that of a move does. The source derives it from the volume and the peer.
@@ -29,6 +29,8 @@ type feed struct {
 	// HoldPin has the GC hold of a slow copy in the standby cluster.
 	HoldPin   id.Pin `cbor:",omitempty"`
 	CreatedAt clock.Timestamp
+	// IsPromoted is the only field that changes. That ends a copy in progress, which would delay the fence of the source.
+	IsPromoted bool `cbor:",omitempty"`
 }
 
 // progress is the part of a standby that changes with each head.
@@ -124,7 +126,7 @@ func (c *feedCache) getPollInterval() time.Duration {
 	return max(time.Second, time.Duration(len(c.getFeeds()))*time.Millisecond)
 }
 
-// requireFeed fails a transaction with catalog.ErrConflict if expected was deleted.
+// requireFeed fails a transaction with catalog.ErrConflict if expected was deleted or promoted.
 func requireFeed(feeds *catalog.Collection[feed], expected feed) catalog.Option {
 	return func(tx *catalog.Transaction) error {
 		record, _, err := feeds.Read(tx, expected.Name)

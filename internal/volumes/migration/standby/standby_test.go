@@ -13,8 +13,10 @@ import (
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/data/timeindex"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
+	"github.com/varve-storage/varve/internal/volumes/volume/tail"
 )
 
 func TestStandbyFollowsThroughRestoresCollectionsAndCrashes(t *testing.T) {
@@ -247,5 +249,17 @@ func TestOnlyTheStandbyClusterDropsHistory(t *testing.T) {
 		infos, err := f.source.List(f.ctx, "")
 		require.NoError(t, err)
 		require.Empty(t, infos)
+	})
+}
+
+func TestStandbyCopiesAVolumeWithABlockOfUnknownContent(t *testing.T) {
+	runWithClusters(t, time.Hour, version.MaxCluster, func(t *testing.T, f *fixture) {
+		index, err := f.source.Index.Open(f.ctx, f.source.pool, block.Hash{})
+		require.NoError(t, err)
+		update, err := index.Prepare(f.ctx, timeindex.Change{SizeBytes: block.Size, Entries: []timeindex.Entry{{Hash: tail.LostBlockHash}}})
+		require.NoError(t, err)
+		f.editSourceRecord(func(record *catalog.Volume) { record.Root = update.Root })
+		f.createStandby()
+		f.waitForPresent()
 	})
 }

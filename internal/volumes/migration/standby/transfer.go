@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
 	"github.com/varve-storage/varve/internal/volumes/volume"
+	"github.com/varve-storage/varve/internal/volumes/volume/tail"
 )
 
 const (
@@ -78,7 +79,7 @@ func (t *transfer) storeRoot(base block.Hash, head volume.Head) (requireStored c
 		batch = nil
 	}
 	visit := func(hash block.Hash) {
-		if count := len(batch); count > 0 && batch[count-1] == hash {
+		if count := len(batch); count > 0 && batch[count-1] == hash || hash == tail.LostBlockHash {
 			return
 		}
 		if batch = append(batch, hash); len(batch) == batchSize {

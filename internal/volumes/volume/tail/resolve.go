@@ -14,8 +14,8 @@ import (
 // Resolve lets foreground goroutines run.
 const yieldInterval = 32
 
-// lostBlockHash stands for a content that is unknown because its patch is lost. No block has this hash.
-var lostBlockHash = block.Hash(bytes.Repeat([]byte{0xff}, len(block.Hash{})))
+// LostBlockHash stands for a content that is unknown because its patch is lost. No block has this hash.
+var LostBlockHash = block.Hash(bytes.Repeat([]byte{0xff}, len(block.Hash{})))
 
 // blockState is the current state of a block that has partial writes. content is valid only while patch is nil.
 type blockState struct {
@@ -57,7 +57,7 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 		}
 		if state != nil && state.patch != nil {
 			if state.hasLostPatch {
-				entry.Hash, entry.StoredSize, state.hasLostPatch = lostBlockHash, 1, false
+				entry.Hash, entry.StoredSize, state.hasLostPatch = LostBlockHash, 1, false
 				entries = append(entries, entry)
 			}
 			entry.Block = timeindex.GetPatchIndex(write.Block)
