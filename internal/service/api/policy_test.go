@@ -28,13 +28,13 @@ import (
 )
 
 const (
-	readOnlyMethods = "Ping GetStatus CheckStop GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings ListViews "
+	readOnlyMethods = "Ping GetStatus CheckStop GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings ListViews ListStandbys "
 	csiMethods      = readOnlyMethods +
 		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot CreateGroupSnapshot DeleteSnapshot " +
-		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan "
+		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan CreateStandby "
 	operatorMethods = csiMethods +
 		"UndeleteVolume MapOffset SetRetention SetWriteLimits SetHold SetClusterHold CollectGarbage Scrub SetMaintenance ListAuditRecords ListRevocations " +
-		"CheckPeer GetLastAborts PrepareMove CommitMove AbortMove UndeleteSnapshot "
+		"CheckPeer GetLastAborts PrepareMove CommitMove AbortMove UndeleteSnapshot CloneStandby DeleteStandby "
 )
 
 func listMethods() (methods []protoreflect.MethodDescriptor) {
@@ -90,6 +90,15 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 		}
 		require.NoError(t, conn.Close())
 	}
+}
+
+func TestOnlyAdministratorsDropAStandby(t *testing.T) {
+	t.Parallel()
+	cluster, request := nodetest.StartCluster(t, 5), &varvev1.DeleteStandbyRequest{Name: "data", DropHistory: true}
+	_, err := cluster.NewClient(t, pki.RoleOperator).DeleteStandby(t.Context(), request)
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	_, err = cluster.DeleteStandby(t.Context(), request)
+	require.NoError(t, err)
 }
 
 func TestOnlyNodesReachInternalServices(t *testing.T) {
