@@ -1,5 +1,7 @@
 # The cluster version
 
+Its support for nodes of 0.1.0 in a running cluster is reversed by [Cluster version 3](cluster-version-3.md).
+
 ## Problem
 
 Release 0.2.0 changes formats, and 0.1.0 has no notion of a version: it records none, checks none, and drops unknown fields when it rewrites
