@@ -155,7 +155,11 @@ func (s *Store) Drain(ctx context.Context, leaving id.Node) error {
 }
 
 // FetchFromAllNodes copies the records of every node that is not destroyed to this one, and fails unless all have answered.
+// It first finds all damaged files of this node, so that they do not fail one later read each.
 func (s *Store) FetchFromAllNodes(ctx context.Context) error {
+	for _, key := range s.files.listAllKeys() {
+		_, _ = s.files.loadPart(ctx, key) // It forgets a damaged part, and a later read repeats any other error.
+	}
 	nodes := s.selectNodes(s.config.Members.GetSnapshot().CountNodes(), s.config.Self)
 	errs := make([]error, len(nodes))
 	var fetches errgroup.Group

@@ -114,6 +114,25 @@ func TestFetchNeedsEveryNodeThatIsNotDestroyed(t *testing.T) {
 	})
 }
 
+func TestTwoFetchesReplaceAnyNumberOfDeletedRecords(t *testing.T) {
+	runWithNodes(t, 3, func(t *testing.T, c *testCluster) {
+		const moveCount = 10
+		for index := range id.Move(moveCount) {
+			move := testMove
+			move.ID += index
+			require.NoError(t, c.stores[0].SaveOutcome(t.Context(), move, StageReleased))
+		}
+		for _, store := range c.stores[:2] {
+			require.NoError(t, store.config.FS.RemoveAll(store.files.directory))
+		}
+		_ = c.stores[0].FetchFromAllNodes(t.Context()) // It fails if it asks the second node for a deleted record.
+		require.NoError(t, c.stores[0].FetchFromAllNodes(t.Context()))
+		records, err := c.stores[0].ListRecords(t.Context())
+		require.NoError(t, err)
+		require.Len(t, records, moveCount)
+	})
+}
+
 func TestDrainLeavesThreeOtherCopies(t *testing.T) {
 	runWithNodes(t, 3, func(t *testing.T, c *testCluster) {
 		require.NoError(t, c.stores[0].SaveOutcome(t.Context(), testMove, StageAborted))
