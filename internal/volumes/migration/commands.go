@@ -33,6 +33,9 @@ func (s *commands) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Mo
 		return nil, fmt.Errorf("%w: %d moves exceed the limit of %d", volume.ErrInvalidArgument, len(moveIDs), maxVolumeCount)
 	}
 	moves, err := mapConcurrently(moveIDs, func(moveID id.Move) (registry.Move, error) { return s.checkCommit(ctx, moveID) })
+	if err == nil {
+		err = s.recheckKubernetesClaims(ctx, moves)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/base/claimlabels"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -32,6 +33,22 @@ func assignKubernetesClaims(request PrepareRequest, candidates []candidate) erro
 		case move.Claim.GrantedNamespace != request.Namespace:
 			return fmt.Errorf("%w: the move of volume %q was not started for namespace %q; abort it, or after its cut-over run `%s`",
 				ErrWrongState, move.Name, request.Namespace, claimlabels.FormatGrantCommand(move.Name, request.Peer, request.Namespace))
+		}
+	}
+	return nil
+}
+
+// recheckKubernetesClaims finds a claim that was bound before its destination had recorded the move. Each request lists all volumes there, so the moves share it.
+func (s *commands) recheckKubernetesClaims(ctx context.Context, moves []registry.Move) error {
+	claimsByPeer := map[string][]claimlabels.Reference{}
+	for _, move := range moves {
+		if move.State == registry.Warming && move.Claim.GrantedNamespace != "" {
+			claimsByPeer[move.Peer] = append(claimsByPeer[move.Peer], move.Claim)
+		}
+	}
+	for peer, claims := range claimsByPeer {
+		if err := s.admission.checkDestination(ctx, peer, checkRequest{Claims: claims}); err != nil {
+			return err
 		}
 	}
 	return nil
