@@ -26,7 +26,15 @@ Only the second was built.
   an empty origin and a plain checkpoint of the true state: every instant reads correctly, but a walk retains no block that only a checkpoint names, so the next collection deletes the data.
   The live state is compared separately, because readers of the newest instants do not use the timeline.
 - **A visited subtree is identified by its whole reference.** By hash alone, a second reference with other totals passed validation, and could fail a later walk and so every collection.
+- **A root may add only the records that its validation has read.** Eleven pages that repeat a subtree gave 10^10 records and passed validation at once, because a walk skips repetitions.
+  It does not skip them before the horizon, so the next trim would have kept every collection of the standby's cluster from finishing.
 - **No replay between trims.** `WalkSince` and the check both skip the state at the horizon if origin and earlier records are equal.
   For 100 writes on a history of 150,000 they read 110 pages together without that skip in `WalkSince`, and 46 with it.
   Also skipping the shared subtrees before the horizon left 10 (`TestFollowingARootReadsFewPagesBetweenTrims`).
 - **One transaction for each head**, at most 1,000 per second. Batching them would save commits, and is not built.
+
+## Lag
+
+Two local clusters of five nodes on four shared cores, a link of 30 ms, 100 protected volumes, 400 writes/s, and a collection on each side:
+3,000 samples of the lag in 30 s had a median of 0.65 s, a p99 of 1.3 s and a maximum of 1.7 s. Promoting all 100 with a running source took 1.7 s.
+That is one run on a loaded machine, and shows only that nothing serializes the standbys.

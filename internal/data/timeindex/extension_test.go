@@ -108,6 +108,15 @@ func TestForgedRootsAreNoExtensionsOrInvalid(t *testing.T) {
 			repeated.firstTime, repeated.lastTime = f.now, f.now
 			root.timeline.children = append(slices.Clip(root.timeline.children), repeated)
 		}},
+		// A walk does not skip the repetitions once they precede the horizon.
+		"billions of repeated records": {ErrCorruptPage, func(root *rootPage, e editor) {
+			root.timeline = e.appendTimeline(f.ctx, root.timeline, []record{{kind: recordZero, time: f.now, extent: extent{span: span{0, 1}}}}, 0)
+			repeated := e.writeTimelinePage(f.ctx, timelineNode{records: []record{{kind: recordZero, time: f.now, extent: extent{span: span{0, 1}}}}})
+			for range 10 {
+				repeated = e.writeTimelinePage(f.ctx, timelineNode{children: slices.Repeat([]timelineRef{repeated}, 10)})
+			}
+			root.timeline.children = append(slices.Clip(root.timeline.children), repeated)
+		}},
 		"malformed leaf of a later checkpoint": {ErrCorruptPage, func(root *rootPage, e editor) {
 			leaf := runRef{span: span{0, 1}, hash: e.writer.writePage(f.ctx, appendHeader(nil, pageKindRun)), extentCount: 1}
 			appendRecord(root, record{kind: recordCheckpoint, time: f.now, checkpoint: &checkpoint{levels: [levelCount]runRef{leaf}}})

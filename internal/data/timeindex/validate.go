@@ -9,14 +9,20 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 )
 
-// maxReplayCount bounds the memory that a reader of a validated root needs. It is 64 checkpoint intervals.
-const maxReplayCount = 1 << 22
+const (
+	// maxReplayCount bounds the memory that a reader of a validated root needs. It is 64 checkpoint intervals.
+	maxReplayCount = 1 << 22
+	// maxRepeatedCount bounds the records that a root adds by repeating subtrees. Only equal events can make equal pages.
+	maxRepeatedCount = 1 << 16
+)
 
 // ValidateSince is WalkSince for a root from an untrusted writer. It also reads every page that it visits, so it returns
-// ErrCorruptPage for a root that a later walk would fail on, or that has a record after end. base must have passed it.
+// ErrCorruptPage for a root that a later walk would fail on, or that has a record after end. base must have passed it,
+// and w must be new.
 func (w *Walker) ValidateSince(ctx context.Context, base, root block.Hash, end clock.Timestamp) error {
-	page, err := w.readRootPage(ctx, root)
-	if err != nil {
+	page, pageErr := w.readRootPage(ctx, root)
+	earlier, earlierErr := w.readRootPage(ctx, base)
+	if err := cmp.Or(pageErr, earlierErr); err != nil {
 		return err
 	}
 	if lastTime := page.timeline.summarize().lastTime; max(lastTime, page.earliestTime) > end {
@@ -30,7 +36,15 @@ func (w *Walker) ValidateSince(ctx context.Context, base, root block.Hash, end c
 	if err := w.WalkSince(ctx, base, root); err != nil {
 		return err
 	}
+	// A few pages can repeat billions of records. This walk skips them, and one after a trim would not.
+	if actual, limit := page.countRecords(), earlier.countRecords()+w.visitedRecordCount+maxRepeatedCount; actual > limit {
+		return fmt.Errorf("%w: root %s repeats subtrees to have %d records, expected at most %d", ErrCorruptPage, root, actual, limit)
+	}
 	return w.readLeaves(ctx)
+}
+
+func (r *rootPage) countRecords() uint64 {
+	return r.timeline.summarize().recordCount + r.events.summarize().recordCount
 }
 
 // validateRoot checks what the parsers of single pages cannot: the order of the parts, and the replays that every reader does.

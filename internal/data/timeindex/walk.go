@@ -34,8 +34,9 @@ type Walker struct {
 	// A forged reference that repeats only the hash is not among them.
 	visitedSubtrees map[timelineRef]struct{}
 	// isValidating is set during ValidateSince, which has yet to read unreadLeaves.
-	isValidating bool
-	unreadLeaves []runRef
+	isValidating       bool
+	unreadLeaves       []runRef
+	visitedRecordCount uint64
 	// base is set during WalkSince, until its levels are adopted.
 	base *baseLevels
 	// sharedSubtrees is set during WalkSince, to the timeline pages that the base covers.
@@ -149,6 +150,7 @@ func (w *Walker) walkTimeline(ctx context.Context, timeline timelineNode, start 
 }
 
 func (w *Walker) walkRecord(ctx context.Context, r *record, includesData bool) error {
+	w.visitedRecordCount++
 	if r.isCheckpoint() {
 		w.adoptBaseLevels(r.time)
 		if err := w.walkCheckpoint(ctx, r.checkpoint); err != nil {

@@ -127,8 +127,11 @@ func (f *follower) requestHead(ctx context.Context, previous volume.Head) (volum
 	request := headRequest{Feed: f.standby.newRequest(), Watermark: previous.Watermark, NeedsPin: !f.isFast, ReleasesPin: f.isFast && f.mayHavePin}
 	f.mayHavePin = f.mayHavePin || request.NeedsPin
 	head, err := callPeer[volume.Head](ctx, f.Service, f.standby.Peer, headTimeout, headMethod, request)
-	if err != nil {
+	if errors.Is(err, errStopped) || errors.Is(err, ErrPeerUnavailable) {
 		return head, err
+	}
+	if err != nil { // As text, so that a full pool of the source does not count as this cluster's.
+		return head, fmt.Errorf("request to cluster %q: %s", f.standby.Peer, err.Error())
 	}
 	f.mayHavePin = request.NeedsPin
 	if err := head.Validate(); err != nil {
