@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/export/blockio"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/tail"
@@ -261,5 +262,21 @@ func TestStandbyCopiesAVolumeWithABlockOfUnknownContent(t *testing.T) {
 		f.editSourceRecord(func(record *catalog.Volume) { record.Root = update.Root })
 		f.createStandby()
 		f.waitForPresent()
+	})
+}
+
+func TestForgedDataBlockOfAnotherLengthIsUnreadable(t *testing.T) {
+	runWithClusters(t, time.Hour, version.MaxCluster, func(t *testing.T, f *fixture) {
+		root, _, err := f.source.Index.StoreBlocks(f.ctx, f.source.pool, []block.Block{block.New([]byte("short")), block.New(make([]byte, 2*block.Size))})
+		require.NoError(t, err)
+		f.editSourceRecord(func(record *catalog.Volume) { record.Root = root })
+		f.createStandby()
+		f.waitForPresent()
+		_, err = f.standby.Clone(f.ctx, volumeName, "drill", 0)
+		require.NoError(t, err)
+		backend := f.standby.attachVolume("drill")
+		for index := range block.Index(2) { // The first would return what the buffer held before.
+			require.ErrorContains(t, blockio.Read(f.ctx, backend, index.Offset(), make([]byte, block.Size)), "is not 4096 bytes long")
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -46,6 +47,8 @@ type Read struct {
 	patches []*patch
 	done    func(error)
 	content [block.Size]byte
+	// hasForgedBlock is set by the concurrent deliveries of pool blocks.
+	hasForgedBlock atomic.Bool
 }
 
 // source is an unpublished write that contributes to the block target.
@@ -159,6 +162,10 @@ func (r *Read) startPoolReads(ctx context.Context, image Image) {
 }
 
 func (r *Read) completeRead(err error) {
+	if r.hasForgedBlock.Load() {
+		r.hasForgedBlock.Store(false)
+		err = fmt.Errorf("%w: a data block in the %d bytes at offset %d is not %d bytes long", pool.ErrNotFound, len(r.buffer), r.offset, block.Size)
+	}
 	if err == nil {
 		r.applyPatches()
 		err = r.applySources()
@@ -213,8 +220,12 @@ func (r *Read) selectPoolBlocks() []block.Hash {
 	return r.hashes[:len(r.targets)]
 }
 
-// copyPoolBlock takes an index into the result of selectPoolBlocks.
+// copyPoolBlock takes an index into the result of selectPoolBlocks. An index from another cluster can name a block
+// of any length, and a short one would leave the earlier content of the buffer in the reply.
 func (r *Read) copyPoolBlock(index int, content []byte) {
+	if len(content) != block.Size {
+		r.hasForgedBlock.Store(true)
+	}
 	r.copyOverlap(r.targets[index].Offset(), content)
 }
 
