@@ -38,6 +38,7 @@ The model leaves out blocks, names, claims and pairing again. Reading the code f
 ## What the tests found
 
 - With a backup of 0.1.0, the replay ended before the operator had paired again, and so missed an arrival. A new peer now repeats it. That is safe only because no move starts until the restore is confirmed.
+- A node forgot a file that it could not read, so an I/O error that passed could make a move count as absent. The file now stays listed, and fails the replay until a copy is read.
 - A step that looped by itself never cleared its earlier failure from the status.
 - `sync.OnceValue` around a call to other nodes stopped the simulation's virtual time.
 

@@ -66,7 +66,7 @@ func (s *historyExchange) listRecords(ctx context.Context, includesNodes bool) (
 			records[record.Move.ID] = record
 		}
 	}
-	return records, errors.Join(err, movesErr)
+	return records, cmp.Or(movesErr, err)
 }
 
 func (s *historyExchange) fetchHistory(ctx context.Context, peer string, restoreTime clock.Timestamp) (joined history, _ error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/ownership"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
@@ -46,6 +47,9 @@ func (s *ownerSelector) searchClusters(ctx context.Context, request searchReques
 	// A volume that leaves in between is in the moves.
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
 	records, recordsErr := s.historyExchange.listRecords(ctx, restore.IsReplaying())
+	if errors.Is(recordsErr, handover.ErrUnreadable) { // Only a claim searches during the replay, and it replaces such a record.
+		recordsErr = nil
+	}
 	peers, peersErr := s.Registry.ListPeers(ctx)
 	if err := errors.Join(restoreErr, volumesErr, recordsErr, peersErr); err != nil {
 		return result, err

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
@@ -25,13 +26,17 @@ const (
 	fileNameFormat = "%016x-%d-%d.handover"
 )
 
+// ErrUnreadable reports a file that is deleted, damaged or gives I/O errors. The copy of another node replaces it.
+var ErrUnreadable = transport.NewError(0x0840, "cannot read a handover record")
+
 // digests has the XOR of the hashes of the keys in each bucket.
 type digests [bucketCount]uint64
 
 func (k partKey) formatFileName() string {
 	return fmt.Sprintf(fileNameFormat, uint64(k.Move), k.Stage, k.Page)
 }
-func (k partKey) getBucket() int { return int(k.Move % bucketCount) }
+func (k partKey) computeHash() uint64 { return xxhash.Sum64String(k.formatFileName()) }
+func (k partKey) getBucket() int      { return int(k.Move % bucketCount) }
 
 // files are the parts on this node's disk.
 type files struct {
@@ -41,7 +46,8 @@ type files struct {
 	// fileLocks serialize the file operations of each bucket.
 	fileLocks [bucketCount]*semaphore.Weighted
 
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// keys are false for the parts whose last read has failed. Those are unknown, not absent, so they stay listed.
 	keys    [bucketCount]map[partKey]bool
 	digests digests
 }
@@ -58,29 +64,48 @@ func openFiles(fileSystem vfs.FS, directory string, logger *slog.Logger) (*files
 	for _, name := range names {
 		var key partKey
 		if _, err := fmt.Sscanf(name, fileNameFormat, (*uint64)(&key.Move), &key.Stage, &key.Page); err == nil && name == key.formatFileName() {
-			f.setPresent(key, true)
+			f.addKey(key, true)
 		}
 	}
 	// A killed process may have left a name that is not synced, and savePart acknowledges every listed one.
 	return f, errors.Join(err, fileio.SyncDirectory(fileSystem, directory))
 }
 
-func (f *files) setPresent(key partKey, isPresent bool) {
+func (f *files) addKey(key partKey, isReadable bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	keys := f.keys[key.getBucket()]
-	if keys[key] != isPresent {
-		f.digests[key.getBucket()] ^= xxhash.Sum64String(key.formatFileName())
+	if _, isListed := f.keys[key.getBucket()][key]; !isListed {
+		f.digests[key.getBucket()] ^= key.computeHash()
 	}
-	if keys[key] = true; !isPresent {
-		delete(keys, key)
+	f.keys[key.getBucket()][key] = isReadable
+}
+
+func (f *files) removeKey(key partKey) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if _, isListed := f.keys[key.getBucket()][key]; isListed {
+		f.digests[key.getBucket()] ^= key.computeHash()
 	}
+	delete(f.keys[key.getBucket()], key)
+}
+
+func (f *files) findKey(key partKey) (isReadable, isListed bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isReadable, isListed = f.keys[key.getBucket()][key]
+	return isReadable, isListed
 }
 
 func (f *files) hasPart(key partKey) bool {
+	isReadable, _ := f.findKey(key)
+	return isReadable
+}
+
+// hasUnreadablePart reports whether equal digests of bucket may hide a part that this node lacks.
+func (f *files) hasUnreadablePart(bucket int) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.keys[key.getBucket()][key]
+	return slices.Contains(slices.Collect(maps.Values(f.keys[bucket])), false)
 }
 
 func (f *files) getDigests() digests {
@@ -111,37 +136,38 @@ func (f *files) useFile(ctx context.Context, key partKey, use func(catalog.Cache
 	return use(catalog.CacheFile{FS: f.fs, Path: filepath.Join(f.directory, key.formatFileName())})
 }
 
-// savePart returns once the part is synced. It keeps an existing copy.
+// savePart returns once the part is synced. It keeps a readable copy.
 func (f *files) savePart(ctx context.Context, saved part) error {
 	return f.useFile(ctx, saved.Key, func(file catalog.CacheFile) error {
 		if f.hasPart(saved.Key) {
 			return nil
 		}
 		err := errors.Join(fileio.CreateDirectory(f.fs, f.directory), file.Save(saved))
-		f.setPresent(saved.Key, err == nil)
+		if err == nil {
+			f.addKey(saved.Key, true)
+		}
 		return err
 	})
 }
 
-// loadPart returns the zero part if this node has none. It forgets a damaged one, so that the node fetches another copy.
+// loadPart returns the zero part if this node never had it, and ErrUnreadable until a read or a savePart succeeds.
 func (f *files) loadPart(ctx context.Context, key partKey) (loaded part, err error) {
 	err = f.useFile(ctx, key, func(file catalog.CacheFile) error {
-		if !f.hasPart(key) {
+		if _, isListed := f.findKey(key); !isListed {
 			return nil
 		}
 		err := file.Load(&loaded, f.logger)
-		if err == nil && loaded.Key != key || fileio.IsMediaError(err) { // Any other error may pass, and this may be the last copy.
-			f.setPresent(key, false)
-			return errors.Join(fmt.Errorf("handover record %s is deleted or damaged", file.Path), err)
+		if f.addKey(key, err == nil && loaded.Key == key); !f.hasPart(key) {
+			return errors.Join(fmt.Errorf("%w: %s", ErrUnreadable, file.Path), err)
 		}
-		return err
+		return nil
 	})
 	return loaded, err
 }
 
 func (f *files) deletePart(ctx context.Context, key partKey) error {
 	return f.useFile(ctx, key, func(file catalog.CacheFile) error {
-		f.setPresent(key, false)
+		f.removeKey(key)
 		return f.fs.RemoveAll(file.Path)
 	})
 }

@@ -9,7 +9,6 @@ package handover
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -104,7 +103,8 @@ func (s *Store) SaveOutcome(ctx context.Context, move registry.Move, stage Stage
 }
 
 // ListRecords returns the highest stage of each move that this node has. After FetchFromAllNodes, those are all of the cluster.
-func (s *Store) ListRecords(ctx context.Context) (records []Record, _ error) {
+// With ErrUnreadable, it also returns the readable ones.
+func (s *Store) ListRecords(ctx context.Context) (records []Record, err error) {
 	stages := map[id.Move]Stage{}
 	for _, key := range s.files.listAllKeys() {
 		if key.Page == 0 {
@@ -112,13 +112,12 @@ func (s *Store) ListRecords(ctx context.Context) (records []Record, _ error) {
 		}
 	}
 	for _, moveID := range slices.Sorted(maps.Keys(stages)) {
-		loaded, err := s.files.loadPart(ctx, partKey{Move: moveID, Stage: stages[moveID]})
-		if loaded.Move == nil {
-			return nil, cmp.Or(err, fmt.Errorf("the handover record of move %s is missing", moveID))
+		loaded, loadErr := s.files.loadPart(ctx, partKey{Move: moveID, Stage: stages[moveID]})
+		if err = cmp.Or(err, loadErr); loadErr == nil && loaded.Move != nil { // It may have expired since the listing.
+			records = append(records, Record{Move: *loaded.Move, Stage: loaded.Key.Stage})
 		}
-		records = append(records, Record{Move: *loaded.Move, Stage: loaded.Key.Stage})
 	}
-	return records, nil
+	return records, err
 }
 
 // GetIntent returns the zero Move and a nil manifest if this node has no intent of the move.

@@ -158,7 +158,7 @@ func (s *Store) Drain(ctx context.Context, leaving id.Node) error {
 // It first finds all damaged files of this node, so that they do not fail one later read each.
 func (s *Store) FetchFromAllNodes(ctx context.Context) error {
 	for _, key := range s.files.listAllKeys() {
-		_, _ = s.files.loadPart(ctx, key) // It forgets a damaged part, and a later read repeats any other error.
+		_, _ = s.files.loadPart(ctx, key) // It marks an unreadable part, and a later read repeats the error.
 	}
 	nodes := s.selectNodes(s.config.Members.GetSnapshot().CountNodes(), s.config.Self)
 	errs := make([]error, len(nodes))
@@ -176,12 +176,13 @@ func (s *Store) FetchFromAllNodes(ctx context.Context) error {
 	return nil
 }
 
-// fetchParts copies the parts that holder has and this node lacks. isSkipped may be nil.
+// fetchParts copies the parts that holder has and this node lacks or cannot read. isSkipped may be nil.
 func (s *Store) fetchParts(ctx context.Context, holder id.Node, isSkipped func(id.Move) bool) error {
 	remote, err := callNode[digests](ctx, s, holder, digestsMethod, struct{}{})
+	var loadErr error // One unreadable part must not keep the others from being copied.
 	for bucket := 0; bucket < bucketCount && err == nil; bucket++ {
 		var keys []partKey
-		if remote[bucket] != s.files.getDigests()[bucket] {
+		if remote[bucket] != s.files.getDigests()[bucket] || s.files.hasUnreadablePart(bucket) {
 			keys, err = callNode[[]partKey](ctx, s, holder, keysMethod, bucket)
 		}
 		for _, key := range keys {
@@ -189,10 +190,13 @@ func (s *Store) fetchParts(ctx context.Context, holder id.Node, isSkipped func(i
 				continue
 			}
 			var fetched part
-			if fetched, err = callNode[part](ctx, s, holder, loadMethod, key); fetched.Key == key {
+			switch fetched, err = callNode[part](ctx, s, holder, loadMethod, key); {
+			case errors.Is(err, ErrUnreadable):
+				loadErr, err = err, nil
+			case fetched.Key == key:
 				err = s.files.savePart(ctx, fetched)
 			}
 		}
 	}
-	return err
+	return cmp.Or(err, loadErr)
 }

@@ -184,3 +184,25 @@ func TestRecordOfAnEarlierReleaseIsConverted(t *testing.T) {
 		require.Equal(t, "db", manifest.Volume.Name)
 	})
 }
+
+func TestRecordThatNoNodeCanReadIsNotAbsent(t *testing.T) {
+	runWithNodes(t, 3, func(t *testing.T, c *testCluster) {
+		require.NoError(t, c.stores[0].SaveOutcome(t.Context(), testMove, StageImported))
+		for _, store := range c.stores {
+			require.NoError(t, store.config.FS.Rename(store.files.directory, "/unreadable"))
+		}
+		added := c.addNode(vfs.NewMem())
+		for range 3 {
+			require.ErrorIs(t, added.FetchFromAllNodes(t.Context()), ErrUnreadable)
+			_, err := c.stores[0].ListRecords(t.Context())
+			require.ErrorIs(t, err, ErrUnreadable)
+		}
+
+		require.NoError(t, c.stores[1].config.FS.Rename("/unreadable", c.stores[1].files.directory))
+		for _, store := range c.stores {
+			_ = store.FetchFromAllNodes(t.Context()) // It fails if it asks a node without a readable copy first.
+			require.NoError(t, store.FetchFromAllNodes(t.Context()))
+		}
+		require.Equal(t, 4, c.countHolders())
+	})
+}
