@@ -85,5 +85,9 @@ func (s *source) createRecoveredVolume(ctx context.Context, record catalog.Volum
 		}
 	}
 	_, err := s.Catalog.CreateVolume(ctx, record, steps...)
+	if errors.Is(err, catalog.ErrExists) { // Another volume may have the name. Nobody can predict the new lineage.
+		record.Name = formatRecoveredName(record.Name, id.Move(record.Lineage))
+		_, err = s.Catalog.CreateVolume(ctx, record, steps...)
+	}
 	return err
 }

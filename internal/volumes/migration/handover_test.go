@@ -249,3 +249,18 @@ func TestDestinationWithoutRecordsRefusesNoVolumeThatItHasPassedOn(t *testing.T)
 		require.Equal(r.t, "c", owners[0].cluster.name)
 	})
 }
+
+func TestVolumeWithTheNameOfAKeptCopyBlocksNoRelease(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, _ *testCluster) {
+		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b", KeepsCopy: true})
+		require.NoError(m.t, err)
+		_, err = a.Volumes.Create(m.ctx, volume.CreateRequest{Name: formatRecoveredName(volumeName, moves[0].ID), SizeBytes: 1 << 20})
+		require.NoError(m.t, err)
+		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		require.NoError(m.t, err)
+		m.waitUntilSettled()
+		_, renamed := m.listCopies()
+		require.Len(m.t, renamed, 1)
+		m.requireExactHistory(renamed[0], 1)
+	})
+}
