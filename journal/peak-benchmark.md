@@ -46,3 +46,11 @@ of 100 ms or more, 8,564 copies to spares, 19 timeouts of direct writes and 2 ne
 - The time to drain was expected to measure the backlog. It was 22 to 25 s at 1x too, because a slow volume destages after 20 s. Only a longer time means anything.
 - Capacity trials were expected to scale down. With 10 s of warm-up, 30 s measured and no prefill, the pool of either build still grew by 50 to 56% of the written copies at 1x and 2x.
   With the default times, 0.1.0 on tmpfs held 3x: a node's pool stopped growing after about 70 s.
+
+## The scorecard
+
+A full comparison takes hours, so changes to the data path went unmeasured: the second sync of each commit was timed only after it had been released.
+`--scorecard` selects one round of 10 s per row, and took 99 s for one binary. The row `limits` adds the closed loops that only fio scripts had, which verified no data.
+
+A separate program was rejected, because it would repeat the cluster's setup, the load and the verification. The short runs end before most destage, so they understate the CPU time
+per write; the figure is labelled "undrained". The closed loops end with a snapshot, which waits for their destage.

@@ -1,5 +1,7 @@
 # I/O errors, corruption and accepted loss
 
+Its stop of the whole node after a failed catalog write is reversed by [a later fix](bugs/failed-catalog-write-ends-node.md).
+
 ## A failed write of the catalog stops the node
 
 etcd reports a failed write by a panic on its own goroutines, with locks held. Stopping only the member would leak those goroutines and

@@ -1,5 +1,7 @@
 # Takeovers, barriers and maintenance
 
+The lease and its wait are reversed by [Paused machines](paused-machines.md).
+
 ## Problem
 
 A forced attach must take under 2 s, and a restore or a detach plus attach under 1 s, but waiting out a read lease alone takes 550 ms.
