@@ -10,6 +10,22 @@ import (
 
 var errNoMajority = errors.New("no majority of the voters answers clock probes")
 
+// localReading holds both clocks of this machine at one instant.
+type localReading struct {
+	monotonic clock.Monotonic
+	wall      clock.Timestamp
+}
+
+func (t *Tracker) readLocalClocks() localReading {
+	return localReading{monotonic: t.config.Local.ReadMonotonic(), wall: t.config.Local.ReadWall()}
+}
+
+// SuspectsStep implements clock.Tracker.
+func (t *Tracker) SuspectsStep() bool {
+	confirmed, now := t.confirmedAt.Load(), t.readLocalClocks()
+	return confirmed != nil && (now.wall.Sub(confirmed.wall)-now.monotonic.Sub(confirmed.monotonic)).Abs() >= minStepSize
+}
+
 // ConfirmThrough implements clock.Tracker. It sends nothing if a majority has answered since stamp.
 func (t *Tracker) ConfirmThrough(ctx context.Context, stamp clock.Timestamp) error {
 	// A stamp in the future was taken before this call.
@@ -17,7 +33,7 @@ func (t *Tracker) ConfirmThrough(ctx context.Context, stamp clock.Timestamp) err
 	takenAt := t.config.Local.ReadMonotonic().Add(-age)
 	isConfirmed := func() bool {
 		confirmedAt := t.confirmedAt.Load()
-		return confirmedAt != nil && *confirmedAt >= takenAt
+		return confirmedAt != nil && confirmedAt.monotonic >= takenAt
 	}
 	return retry.UntilSuccess(ctx, func() error {
 		if isConfirmed() || t.confirmByMajority(ctx) {
@@ -35,7 +51,7 @@ func (t *Tracker) ConfirmThrough(ctx context.Context, stamp clock.Timestamp) err
 func (t *Tracker) confirmByMajority(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	start, names := t.config.Local.ReadMonotonic(), t.config.ListVoters()
+	start, names := t.readLocalClocks(), t.config.ListVoters()
 	agreements := make(chan bool, len(names))
 	for _, name := range names {
 		go func() {

@@ -35,6 +35,20 @@ func (f *fixture) requireOneStep(t *testing.T, instant clock.Timestamp, size tim
 	require.Empty(t, f.tracker.ListSteps(steps.GetLastNumber()))
 }
 
+func TestJumpOfTheOwnWallClockIsSuspectedUntilAConfirmation(t *testing.T) {
+	for _, stepped := range [][]id.Node{{"node"}, append([]id.Node{"node"}, voterNames...)} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			time.Sleep(time.Minute)
+			require.False(t, f.tracker.SuspectsStep())
+			f.stepVoters(stepped, time.Second)
+			require.True(t, f.tracker.SuspectsStep())
+			require.NoError(t, f.confirmPresent(t))
+			require.False(t, f.tracker.SuspectsStep())
+		})
+	}
+}
+
 func TestConfirmationFindsAStepBeforeTheNextRound(t *testing.T) {
 	for _, size := range []time.Duration{-time.Hour, -128 * time.Millisecond, 128 * time.Millisecond, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {

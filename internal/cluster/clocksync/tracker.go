@@ -3,7 +3,7 @@
 // Invariants:
 //   - The estimate changes only when a majority of the voters answers. Otherwise the
 //     node keeps its last offset, and the error bound grows with the possible drift.
-//   - After the first synchronization, the node's own wall clock has no influence
+//   - After the first synchronization, the node's own wall clock has no influence on the estimate
 //     except as one of the voters.
 //   - A step is local if the voters' monotonic clocks show that only this machine's clock has deviated.
 //   - A listed step's window starts no later than the last round that excluded the step.
@@ -55,7 +55,7 @@ type Tracker struct {
 	median       atomic.Pointer[trackedMedian]
 	synchronized chan struct{}
 	// confirmedAt is when the last probes that a majority answered were sent.
-	confirmedAt atomic.Pointer[clock.Monotonic]
+	confirmedAt atomic.Pointer[localReading]
 
 	// roundLock admits one round at a time, and guards the fields below.
 	roundLock *semaphore.Weighted
@@ -135,7 +135,7 @@ func (t *Tracker) runRound(ctx context.Context, isSatisfied func() bool) time.Du
 }
 
 func (t *Tracker) measureMedian(ctx context.Context) {
-	start, names := t.config.Local.ReadMonotonic(), t.config.ListVoters()
+	start, names := t.readLocalClocks(), t.config.ListVoters()
 	if t.voters = measureAll(ctx, names, t.measureVoter); len(t.voters) <= len(names)/2 {
 		return
 	}
@@ -148,7 +148,7 @@ func (t *Tracker) measureMedian(ctx context.Context) {
 	}
 	isNewOffset := t.storeMedian(median)
 	if isNewOffset || isCertain {
-		t.certainAt = start
+		t.certainAt = start.monotonic
 	}
 	t.witnesses.addRound(t.voters, isNewOffset)
 	t.confirmedAt.Store(&start)

@@ -17,6 +17,7 @@ import (
 
 // The clocks of a paused virtual machine stand still, so its stamps are too early until it next hears the voters.
 // Members therefore refuse an append that arrives after its deadline, and a reply counts only if its time fits the writer's.
+// A node that suspects a step confirms no stamp, because it may have been paused together with the others.
 // A stall looks the same. After either, the Writer checks its clock with the voters, and sends the batch again.
 const (
 	// maxClockDifference is the accuracy of cluster time, which follows smaller corrections without a step.
@@ -48,7 +49,8 @@ func (w *Writer) encodeRequestLocked(sent *batch) appendRequest {
 	now := w.client.clock.ReadInterval()
 	// The hedge delay keeps a congested network from causing a second send of every batch.
 	deadline := now.Latest.Add(max(maxClockDifference, w.client.trackers[sent.getKind()].GetHedgeDelay()))
-	if len(w.client.clock.ListSteps(sent.clockStep)) > 0 { // The clock that took the stamps was not this one.
+	// The clock that took the stamps may be wrong, or was not this one. A confirmation lists its step before it ends the suspicion.
+	if w.client.clock.SuspectsStep() || len(w.client.clock.ListSteps(sent.clockStep)) > 0 {
 		deadline = expiredDeadline
 	}
 	return appendRequest{parts: sent.encodeRequest(durable, deadline), sentAt: now.Earliest}

@@ -40,6 +40,24 @@ func TestWriterWithAWrongClockIsCheckedBeforeItsAcknowledgement(t *testing.T) {
 	}
 }
 
+func TestStampOfMachinesThatWerePausedTogetherIsChecked(t *testing.T) {
+	for _, corrected := range [][]id.Node{{"node0"}, {"node1", "node2", "node3"}} {
+		runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+			const writerNode = "node0"
+			writer := f.openWriter(writerNode)
+			writer.writeEach("a")
+			for _, node := range []id.Node{writerNode, "node1", "node2", "node3", "node4"} {
+				f.getClock(node).StandStill(time.Minute)
+			}
+			for _, node := range corrected {
+				f.getClock(node).HasWallJumped.Store(true)
+			}
+			writer.writeEach("b")
+			require.Positive(t, writer.checkCount.Load(), "corrected wall clocks: %v", corrected)
+		})
+	}
+}
+
 func TestStampThatPrecededACorrectionIsChecked(t *testing.T) {
 	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
 		writer := f.openWriter("node0")

@@ -72,7 +72,7 @@ func (s *Server) handleTimedAppend(_ id.Node, message []byte, responder transpor
 	switch {
 	case len(message) < timestampSize:
 		responder.Fail(fmt.Errorf("%w: length %d is below %d", errMalformed, len(message), timestampSize))
-	case s.config.Client.clock.ReadInterval().Earliest > decodeTimestamp(message):
+	case s.config.Client.clock.SuspectsStep() || s.config.Client.clock.ReadInterval().Earliest > decodeTimestamp(message):
 		responder.Fail(errClockMismatch)
 	default:
 		s.storeBatch(message[timestampSize:], responder, true)

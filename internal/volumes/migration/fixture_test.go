@@ -54,6 +54,7 @@ func (c virtualClock) ReadInterval() clock.Interval {
 	return clock.Interval{Earliest: c.ReadWall(), Latest: c.ReadWall()}
 }
 func (virtualClock) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
+func (virtualClock) SuspectsStep() bool                                    { return false }
 func (virtualClock) ListSteps(clock.StepNumber) clock.StepList             { return nil }
 
 // fleet is a set of clusters in one synctest bubble. They have real pools, logs, writers,

@@ -52,6 +52,9 @@ func (m *Manual) ListSteps(after clock.StepNumber) clock.StepList {
 	return m.steps.GetSuffix(after)
 }
 
+// SuspectsStep implements clock.Tracker.
+func (*Manual) SuspectsStep() bool { return false }
+
 // ConfirmThrough implements clock.Tracker. The clock follows its steps at once.
 func (*Manual) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
 

@@ -14,6 +14,8 @@ import (
 type NodeClock struct {
 	// IsCutOff makes ConfirmThrough fail.
 	IsCutOff atomic.Bool
+	// HasWallJumped is the result of SuspectsStep. ConfirmThrough clears it.
+	HasWallJumped atomic.Bool
 
 	exact  *Shifted
 	offset time.Duration
@@ -92,8 +94,12 @@ func (c *NodeClock) ConfirmThrough(context.Context, clock.Timestamp) error {
 		return errors.New("the voters are unreachable")
 	}
 	c.setLagging(false)
+	c.HasWallJumped.Store(false)
 	return nil
 }
+
+// SuspectsStep implements clock.Tracker.
+func (c *NodeClock) SuspectsStep() bool { return c.HasWallJumped.Load() }
 
 // ListSteps implements clock.Tracker.
 func (c *NodeClock) ListSteps(after clock.StepNumber) clock.StepList {

@@ -53,6 +53,7 @@ func (c exactClock) ReadInterval() clock.Interval {
 	return clock.Interval{Earliest: c.ReadWall(), Latest: c.ReadWall()}
 }
 func (exactClock) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
+func (exactClock) SuspectsStep() bool                                    { return false }
 func (exactClock) ListSteps(clock.StepNumber) clock.StepList             { return nil }
 
 // fixture is two paired clusters in one synctest bubble. The source has a volume, whose content at some instants is recorded.
