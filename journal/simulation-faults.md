@@ -10,7 +10,9 @@
 | Damage in `log-damage` | The seeded defect `take-damage-as-torn-commit` | 3 of 24 |
 | `hung-disk` | `skip-put-hedge`: a new volume took 20 s instead of 0.1 to 0.7 s | 15 of 15 hangs |
 | `machine-pause` | `skip-read-confirmation` | 2 of 8 |
-| `crash-after-machine-pause` | `skip-stamp-check` | 2 of 8 |
+| `crash-after-machine-pause` | [Backdated writes](bugs/machines-paused-together-backdate-writes.md) | 6 of 40 |
+| The same, after that fix | `skip-stamp-check` | 3 of 12 |
+| `bad-sectors` in `catalog-restore` | [A restore that took minutes](bugs/damaged-handover-records-delay-restore.md) | 1 of 15 |
 | The check of owners at each commit | `abort-without-refusal` | 2 of 4 |
 
 ## Wrong guesses

@@ -11,4 +11,10 @@ confirmation neither sends nor accepts a timed append, so the writer asks the vo
 
 **Cost.** Two more clock readings for each append on the writer and each member. A writer whose wall clock steps while it cannot reach the voters waits for them.
 
-**Test.** `TestStampOfMachinesThatWerePausedTogetherIsChecked`.
+**Without a corrected wall clock** nothing local shows the pause. With five non-voters of ten paused together, 1 of 12 seeds still failed, without any crash: a writer
+that later found its own pause assumed that the members had checked its acknowledged stamps. It now refuses the instants from its last confirmation if it has stamped any write since.
+That also affects a volume that was written only in the 2 s before the pause.
+
+**Open.** If that writer crashes before its next publish, nothing records its pause, and the recovery trusts the stamps. The members know their own local steps, so a seal could report them.
+
+**Tests.** `TestStampOfMachinesThatWerePausedTogetherIsChecked`, `TestWriteAfterAPauseOfTheWriterAndItsMembersIsInNoEarlierRestore`.

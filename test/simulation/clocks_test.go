@@ -10,6 +10,8 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 )
 
+const maxClockProbeInterval = 2500 * time.Millisecond
+
 // machineClock has a wall clock that can be wrong. Both of its clocks can stand still.
 type machineClock struct {
 	clocktest.Virtual
@@ -69,9 +71,10 @@ func (i *injector) pauseMachines(targets []*machine) (heal func()) {
 			return resumeNetwork
 		}
 		resumeClocks, correctionDelay := m.clock.stopClocks(), drawDuration(i.random, 3*time.Second)
+		lastContact := i.healthyTime.Add(-maxClockProbeInterval) // Any fault since may have cut the node off from the voters.
 		return func() {
 			missed := resumeClocks()
-			i.clockStops.addInterval(time.Now().Add(-missed), time.Now())
+			i.clockStops.addInterval(lastContact, time.Now())
 			if m.isVoter() {
 				m.clock.stepWall(missed)
 			} else {
@@ -82,7 +85,7 @@ func (i *injector) pauseMachines(targets []*machine) (heal func()) {
 	})
 }
 
-// clockStops records when the clocks of a machine stood still. It is safe for concurrent use.
+// clockStops has an interval for each stop of a clock, from the last certain contact of its node with the voters. It is safe for concurrent use.
 type clockStops struct {
 	mutex     sync.Mutex
 	intervals []clock.Interval

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"time"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -48,6 +49,8 @@ type cluster struct {
 	// addressCount counts the addresses that were ever used. freeAddresses are those without a machine.
 	addressCount  int
 	freeAddresses []string
+	// healthyTime is that of the last healthy status.
+	healthyTime time.Time
 	// hasMaxVersion is set once a status has reported version.MaxCluster.
 	hasMaxVersion bool
 	// hasRestoredCatalog means that a backup may have returned a node to the state of draining in this round.
@@ -143,7 +146,7 @@ func (c *cluster) waitUntilHealthy() (status *varvev1.ClusterStatus) {
 	}
 	c.requireNoError(err, "wait until cluster "+c.name+" is healthy")
 	c.logEvent("cluster %s: healthy", c.name)
-	c.hasMaxVersion = status.ClusterVersion == uint64(version.MaxCluster)
+	c.healthyTime, c.hasMaxVersion = time.Now(), status.ClusterVersion == uint64(version.MaxCluster)
 	return status
 }
 

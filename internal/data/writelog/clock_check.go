@@ -28,8 +28,8 @@ const (
 	expiredDeadline clock.Timestamp = 1
 )
 
-// ChecksStamps reports whether members check the clock that has stamped the requests appended from now on.
-func (c *Client) ChecksStamps() bool {
+// checksStamps reports whether members check the clock that has stamped the requests appended from now on.
+func (c *Client) checksStamps() bool {
 	return c.members.GetSnapshot().GetClusterVersion() >= version.Cluster3 && !defect.IsEnabled(defect.SkipStampCheck)
 }
 
@@ -43,7 +43,7 @@ type appendRequest struct {
 // encodeRequestLocked gives sent a new deadline, unless its stamps are checked.
 func (w *Writer) encodeRequestLocked(sent *batch) appendRequest {
 	durable := position{w.segment.id, w.queue.durable}
-	if sent.getEnd() <= w.checkedEnd || !w.client.ChecksStamps() {
+	if sent.getEnd() <= w.checkedEnd || !w.client.checksStamps() {
 		return appendRequest{parts: sent.encodeRequest(durable, 0)}
 	}
 	now := w.client.clock.ReadInterval()

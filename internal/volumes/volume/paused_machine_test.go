@@ -80,6 +80,7 @@ func TestPauseWithoutAStaleStampLeavesAllInstantsRestorable(t *testing.T) {
 			f := newFixture(t, volumetest.Options{})
 			target := f.createStableDisk("data")
 			target.writeData(0, generateBlock(1))
+			f.Clock.Advance(2 * time.Second) // The clock has been confirmed since that write.
 			f.pauseMachine(pausedIndex)
 			duringPause := f.readInstant()
 			duringPause.Time = duringPause.Time.Add(-30 * time.Second)
@@ -98,6 +99,24 @@ func TestPauseWithoutAStaleStampLeavesAllInstantsRestorable(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWriteAfterAPauseOfTheWriterAndItsMembersIsInNoEarlierRestore(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target := f.createStableDisk("data")
+	target.writeData(0, generateBlock(1))
+	f.Clock.Advance(time.Minute)
+	duringPause := f.readInstant()
+	f.Clock.Advance(time.Second)
+	for _, node := range f.Nodes {
+		node.Clock.IsCutOff.Store(true)
+		node.Clock.StandStill(30 * time.Second)
+	}
+	target.writeData(0, generateBlock(2))
+	for _, node := range f.Nodes {
+		node.Clock.IsCutOff.Store(false)
+	}
+	f.requireRefused("data", duringPause)
 }
 
 func TestCommandsAfterAPauseRecordTheTrueTime(t *testing.T) {

@@ -40,8 +40,6 @@ type clockState struct {
 	stale []clock.Interval
 	// recordSlot admits one recordStaleStamps at a time.
 	recordSlot *semaphore.Weighted
-	// areStampsChecked means that the log's members have checked this machine's clock for every acknowledged write.
-	areStampsChecked bool
 }
 
 // canAcknowledge reports whether every restorable instant after earliest is also after stamp.
@@ -83,14 +81,8 @@ func (s *sequencer) takeBarrierStamp() clock.Timestamp {
 func (s *sequencer) noteSteps() {
 	for _, step := range s.config.Clock.ListSteps(s.clock.lastStep) {
 		s.clock.lastStep = step.Number
-		first := step.Window.Earliest
-		if step.IsLocal && step.Size > 0 && s.clock.areStampsChecked {
-			if len(s.pending) == 0 {
-				continue
-			}
-			first = max(first, s.pending[0].stamp)
-		}
-		if s.clock.lastWriteStamp >= first {
+		// An acknowledged stamp counts too, because the members that checked it may have been paused with this machine.
+		if first := step.Window.Earliest; s.clock.lastWriteStamp >= first {
 			s.clock.stale = append(s.clock.stale, clock.Interval{Earliest: first, Latest: s.clock.lastWriteStamp})
 		}
 	}

@@ -55,7 +55,7 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	w.admission.bulk.flow = config.Scheduler.NewFlow(scheduling.ClassBulk)
 	w.stager = stager{writerCore: core, sequencer: &w.sequencer, hold: &w.hold, bulk: &w.admission.bulk}
 	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, space: &w.space, bulk: &w.admission.bulk, stampPending: newSignal()}
-	w.sequencer.clock = clockState{areStampsChecked: config.Log.ChecksStamps(), recordSlot: semaphore.NewWeighted(1)}
+	w.sequencer.clock = clockState{recordSlot: semaphore.NewWeighted(1)}
 	w.tail = logTail{writerCore: core, onFrozen: w.destager.startStores, account: memory.Tails.NewAccount(), share: newLogShare(), active: new(tail.Batch)}
 	w.tail.urgency.flow = config.Scheduler.NewFlow(scheduling.ClassDestage)
 	w.hold = holdKeeper{
