@@ -43,5 +43,5 @@ the outage of every power loss. Writing locally only after a remote reply would 
 ## Steps
 
 Probes return the voter's monotonic clock too. If the offset to most of those has moved with the step, the voters saw none, and it is **local**:
-only this node's own unacknowledged stamps are suspect. Comparing each voter's wall clock with its monotonic clock is wrong, because with two
+only this node's own stamps are suspect. Comparing each voter's wall clock with its monotonic clock is wrong, because with two
 wrong clocks a step of one more moves the median. Asking the voters for their steps fails after a rolling restart.

@@ -15,6 +15,9 @@ confirmation neither sends nor accepts a timed append, so the writer asks the vo
 that later found its own pause assumed that the members had checked its acknowledged stamps. It now refuses the instants from its last confirmation if it has stamped any write since.
 That also affects a volume that was written only in the 2 s before the pause.
 
-**Open.** If that writer crashes before its next publish, nothing records its pause, and the recovery trusts the stamps. The members know their own local steps, so a seal could report them.
+The writer records that within 5 s and when it stops, instead of at its next publish, which a fenced writer never makes.
 
-**Tests.** `TestStampOfMachinesThatWerePausedTogetherIsChecked`, `TestWriteAfterAPauseOfTheWriterAndItsMembersIsInNoEarlierRestore`.
+**Open.** If the writer crashes or loses the voters in those seconds, the recovery trusts the stamps. A surviving member knows its own local step, but not whether the writer shared it:
+reporting it in a seal would refuse instants after the pause of any one member. Storing local steps with their node, and applying those of two members of a log, would leave only the crash of all three.
+
+**Tests.** `TestStampOfMachinesThatWerePausedTogetherIsChecked`, `TestWriteAfterAPauseOfTheWriterAndItsMembersIsInNoEarlierRestore`, `TestWriterRecordsAPauseThatItsMembersSharedWithoutAPublish`.

@@ -126,7 +126,7 @@ func (d *destager) attemptFlush(ctx context.Context, change destage.Change, mode
 		if err := d.publisher.Reload(d.ctx); err != nil {
 			return err
 		}
-		if err := d.sequencer.confirmStamps(position.stamp); err != nil {
+		if err := d.sequencer.confirmStamps(d.ctx, position.stamp); err != nil {
 			return err
 		}
 		if change.Index.Time = position.stamp; skipsTail {
@@ -332,7 +332,7 @@ func (d *destager) publishStoredPrefix(step string, publish func([]*destage.Stor
 	d.retryUntilStopped(step, func() error {
 		return d.usePublisher(func() error {
 			prefix, lastStamp := d.listStoredPrefix()
-			if err := d.sequencer.confirmStamps(lastStamp); err != nil {
+			if err := d.sequencer.confirmStamps(d.ctx, lastStamp); err != nil {
 				return err
 			}
 			return publish(prefix)

@@ -60,8 +60,8 @@ type sequencer struct {
 	hold  *holdKeeper
 	space *spaceGate
 	bulk  *bulkGate
-	// stampPending wakes runCommitWaiter.
-	stampPending signal
+	// stampPending wakes runCommitWaiter, and stampTaken runStampWatcher.
+	stampPending, stampTaken signal
 	// queuedBytes is the length of the writes that are admitted and not yet acknowledged.
 	queuedBytes atomic.Int64
 

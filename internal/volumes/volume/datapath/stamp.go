@@ -66,6 +66,7 @@ func (c *clockState) takeBoundEvents(now clock.Timestamp) []timeindex.Event {
 func (s *sequencer) takeStamp() clock.Timestamp {
 	s.noteSteps()
 	s.clock.lastWriteStamp = s.takeBarrierStamp()
+	s.stampTaken.notify()
 	return s.lastStamp
 }
 
@@ -89,11 +90,11 @@ func (s *sequencer) noteSteps() {
 }
 
 // confirmStamps must precede the publish of the stamps up to last.
-func (s *sequencer) confirmStamps(last clock.Timestamp) error {
-	if err := s.config.Clock.ConfirmThrough(s.ctx, last); err != nil {
+func (s *sequencer) confirmStamps(ctx context.Context, last clock.Timestamp) error {
+	if err := s.config.Clock.ConfirmThrough(ctx, last); err != nil {
 		return err
 	}
-	return s.recordStaleStamps(s.ctx)
+	return s.recordStaleStamps(ctx)
 }
 
 // recordStaleStamps is writelog.Callbacks.RecordStaleStamps.
