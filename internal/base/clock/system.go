@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,14 +11,10 @@ import (
 // System is the Local clock of the operating system.
 type System struct{}
 
-// ReadMonotonic reads CLOCK_BOOTTIME. Go's own monotonic clock stops during a
-// suspend, which would make stamps stale.
+// ReadMonotonic returns CLOCK_BOOTTIME, usually without a system call. Go's own monotonic
+// clock stops during a suspend, which would make stamps stale.
 func (System) ReadMonotonic() Monotonic {
-	var reading unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {
-		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
-	}
-	return Monotonic(reading.Nano()).Add(defect.GetMonotonicOffset())
+	return systemBootClock.readTime().Add(defect.GetMonotonicOffset())
 }
 
 // ReadWall reads CLOCK_REALTIME.
