@@ -115,6 +115,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Client failover](client-failover.md).
 - [Repeated commands and local times](repeated-commands.md).
 - [Credentials, revocation and the audit log](credentials.md).
+- [A lock is a field of the retention clock](cluster-lock.md).
 - [Operations: audit log, snapshot deletion, health metrics, packaging](operations.md).
 - [Local clusters: ports and process identity](local-clusters.md).
 

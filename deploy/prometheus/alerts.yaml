@@ -216,6 +216,14 @@ groups:
           description: >-
             {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
             Run `varve standby list --cluster {{ $cluster }}`. Unless an administrator has expired history or restored a catalog, the source may be compromised.
+      - alert: VarveUnlockPending
+        expr: max by (job) (varve_cluster_unlock_timestamp_seconds) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The lock of {{ $labels.job }} ends at {{ $value | humanizeTimestamp }}"
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Unless the unlock is intended, a credential may be compromised. Run `varve cluster status --cluster {{ $cluster }}`, which names the next steps.
       - alert: VarveClockBoundHigh
         expr: varve_clock_error_bound_seconds > 0.1 and varve_node_ready == 1
         for: 10m

@@ -46,6 +46,20 @@ tests:
               summary: 1 volumes of east have lost acknowledged writes and serve no I/O
               description: Run `varve cluster status --cluster NAME`, which names the volumes and the next step.
 
+  - name: A pending unlock alerts at once, until it is canceled
+    interval: 1m
+    input_series:
+      - {series: 'varve_cluster_unlock_timestamp_seconds{job="west", instance="w1"}', values: 0 86400 0}
+    alert_rule_test:
+      - alertname: VarveUnlockPending
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: west, severity: critical}
+            exp_annotations:
+              summary: The lock of west ends at 1970-01-02 00:00:00 +0000 UTC
+              description: Unless the unlock is intended, a credential may be compromised. Run `varve cluster status --cluster NAME`, which names the next steps.
+      - {alertname: VarveUnlockPending, eval_time: 2m}
+
   - name: A standby alerts when it lags or fails, and for an hour after a new guard
     interval: 1m
     input_series:

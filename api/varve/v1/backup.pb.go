@@ -185,8 +185,10 @@ func (x *ReleaseBackupsRequest) GetBefore() *timestamppb.Timestamp {
 type ReleaseBackupsResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	ReleasedBackupCount uint32                 `protobuf:"varint,1,opt,name=released_backup_count,json=releasedBackupCount,proto3" json:"released_backup_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set only if the cluster is locked, and before is within its unlock delay. The backups that are younger than that delay remain.
+	LimitedByLock *bool `protobuf:"varint,2,opt,name=limited_by_lock,json=limitedByLock,proto3,oneof" json:"limited_by_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseBackupsResponse) Reset() {
@@ -224,6 +226,13 @@ func (x *ReleaseBackupsResponse) GetReleasedBackupCount() uint32 {
 		return x.ReleasedBackupCount
 	}
 	return 0
+}
+
+func (x *ReleaseBackupsResponse) GetLimitedByLock() bool {
+	if x != nil && x.LimitedByLock != nil {
+		return *x.LimitedByLock
+	}
+	return false
 }
 
 type ClaimVolumesRequest struct {
@@ -338,9 +347,11 @@ const file_varve_v1_backup_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12-\n" +
 	"\x12incomplete_volumes\x18\x04 \x03(\tR\x11incompleteVolumes\"K\n" +
 	"\x15ReleaseBackupsRequest\x122\n" +
-	"\x06before\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"L\n" +
+	"\x06before\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"\x8d\x01\n" +
 	"\x16ReleaseBackupsResponse\x122\n" +
-	"\x15released_backup_count\x18\x01 \x01(\rR\x13releasedBackupCount\"=\n" +
+	"\x15released_backup_count\x18\x01 \x01(\rR\x13releasedBackupCount\x12+\n" +
+	"\x0flimited_by_lock\x18\x02 \x01(\bH\x00R\rlimitedByLock\x88\x01\x01B\x12\n" +
+	"\x10_limited_by_lock\"=\n" +
 	"\x13ClaimVolumesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\",\n" +
@@ -394,6 +405,7 @@ func file_varve_v1_backup_proto_init() {
 	if File_varve_v1_backup_proto != nil {
 		return
 	}
+	file_varve_v1_backup_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

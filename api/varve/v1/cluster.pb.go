@@ -254,8 +254,12 @@ type ClusterStatus struct {
 	FailedStandbyCount uint64 `protobuf:"varint,42,opt,name=failed_standby_count,json=failedStandbyCount,proto3" json:"failed_standby_count,omitempty"`
 	// Those that keep history that their source has changed.
 	GuardedStandbyCount uint64 `protobuf:"varint,43,opt,name=guarded_standby_count,json=guardedStandbyCount,proto3" json:"guarded_standby_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The fields of ClusterLock. They are unknown, and unset, without the catalog.
+	Locked        bool                   `protobuf:"varint,50,opt,name=locked,proto3" json:"locked,omitempty"`
+	UnlockDelay   *durationpb.Duration   `protobuf:"bytes,51,opt,name=unlock_delay,json=unlockDelay,proto3" json:"unlock_delay,omitempty"`
+	UnlockTime    *timestamppb.Timestamp `protobuf:"bytes,52,opt,name=unlock_time,json=unlockTime,proto3" json:"unlock_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -475,6 +479,27 @@ func (x *ClusterStatus) GetGuardedStandbyCount() uint64 {
 		return x.GuardedStandbyCount
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetLocked() bool {
+	if x != nil {
+		return x.Locked
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetUnlockDelay() *durationpb.Duration {
+	if x != nil {
+		return x.UnlockDelay
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUnlockTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UnlockTime
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -1256,7 +1281,8 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tendpoints\x18\x06 \x03(\tR\tendpoints\x128\n" +
 	"\x18remaining_endpoint_count\x18\a \x01(\x04R\x16remainingEndpointCount\"\x12\n" +
-	"\x10GetStatusRequest\"\x99\t\n" +
+	"\x10GetStatusRequest\"\xac\n" +
+	"\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x1a\n" +
@@ -1286,7 +1312,11 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\rstandby_count\x18( \x01(\x04R\fstandbyCount\x125\n" +
 	"\x17max_standby_lag_seconds\x18) \x01(\x01R\x14maxStandbyLagSeconds\x120\n" +
 	"\x14failed_standby_count\x18* \x01(\x04R\x12failedStandbyCount\x122\n" +
-	"\x15guarded_standby_count\x18+ \x01(\x04R\x13guardedStandbyCount\"\xf6\x04\n" +
+	"\x15guarded_standby_count\x18+ \x01(\x04R\x13guardedStandbyCount\x12\x16\n" +
+	"\x06locked\x182 \x01(\bR\x06locked\x12<\n" +
+	"\funlock_delay\x183 \x01(\v2\x19.google.protobuf.DurationR\vunlockDelay\x12;\n" +
+	"\vunlock_time\x184 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"unlockTime\"\xf6\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -1398,31 +1428,33 @@ var file_varve_v1_cluster_proto_depIdxs = []int32{
 	4,  // 1: varve.v1.ClusterStatus.nodes:type_name -> varve.v1.NodeStatus
 	5,  // 2: varve.v1.ClusterStatus.waiting_recoveries:type_name -> varve.v1.RecoveryWait
 	15, // 3: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
-	15, // 4: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
-	15, // 5: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
-	16, // 6: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
-	15, // 7: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
-	0,  // 8: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
-	2,  // 9: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
-	6,  // 10: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
-	8,  // 11: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
-	17, // 12: varve.v1.ClusterService.CreateCatalog:input_type -> google.protobuf.Empty
-	10, // 13: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	11, // 14: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
-	13, // 15: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
-	1,  // 16: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
-	3,  // 17: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
-	7,  // 18: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
-	9,  // 19: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
-	17, // 20: varve.v1.ClusterService.CreateCatalog:output_type -> google.protobuf.Empty
-	17, // 21: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
-	12, // 22: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
-	14, // 23: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 4: varve.v1.ClusterStatus.unlock_delay:type_name -> google.protobuf.Duration
+	15, // 5: varve.v1.ClusterStatus.unlock_time:type_name -> google.protobuf.Timestamp
+	15, // 6: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
+	15, // 7: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
+	16, // 8: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
+	15, // 9: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
+	0,  // 10: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
+	2,  // 11: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
+	6,  // 12: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
+	8,  // 13: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
+	17, // 14: varve.v1.ClusterService.CreateCatalog:input_type -> google.protobuf.Empty
+	10, // 15: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	11, // 16: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
+	13, // 17: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
+	1,  // 18: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
+	3,  // 19: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
+	7,  // 20: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
+	9,  // 21: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
+	17, // 22: varve.v1.ClusterService.CreateCatalog:output_type -> google.protobuf.Empty
+	17, // 23: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
+	12, // 24: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
+	14, // 25: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_cluster_proto_init() }

@@ -2243,6 +2243,112 @@ func (x *SetClusterHoldRequest) GetRelease() bool {
 	return false
 }
 
+type LockClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 second to 365 days.
+	UnlockDelay   *durationpb.Duration `protobuf:"bytes,1,opt,name=unlock_delay,json=unlockDelay,proto3" json:"unlock_delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockClusterRequest) Reset() {
+	*x = LockClusterRequest{}
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockClusterRequest) ProtoMessage() {}
+
+func (x *LockClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockClusterRequest.ProtoReflect.Descriptor instead.
+func (*LockClusterRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *LockClusterRequest) GetUnlockDelay() *durationpb.Duration {
+	if x != nil {
+		return x.UnlockDelay
+	}
+	return nil
+}
+
+type ClusterLock struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Locked      bool                   `protobuf:"varint,1,opt,name=locked,proto3" json:"locked,omitempty"`
+	UnlockDelay *durationpb.Duration   `protobuf:"bytes,2,opt,name=unlock_delay,json=unlockDelay,proto3" json:"unlock_delay,omitempty"`
+	// Set while an unlock is pending. A forward step of cluster time or an outage of the cluster postpones it.
+	UnlockTime    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=unlock_time,json=unlockTime,proto3" json:"unlock_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterLock) Reset() {
+	*x = ClusterLock{}
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterLock) ProtoMessage() {}
+
+func (x *ClusterLock) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterLock.ProtoReflect.Descriptor instead.
+func (*ClusterLock) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ClusterLock) GetLocked() bool {
+	if x != nil {
+		return x.Locked
+	}
+	return false
+}
+
+func (x *ClusterLock) GetUnlockDelay() *durationpb.Duration {
+	if x != nil {
+		return x.UnlockDelay
+	}
+	return nil
+}
+
+func (x *ClusterLock) GetUnlockTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UnlockTime
+	}
+	return nil
+}
+
 type UpdateLabelsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2254,7 +2360,7 @@ type UpdateLabelsRequest struct {
 
 func (x *UpdateLabelsRequest) Reset() {
 	*x = UpdateLabelsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2372,7 @@ func (x *UpdateLabelsRequest) String() string {
 func (*UpdateLabelsRequest) ProtoMessage() {}
 
 func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2385,7 @@ func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateLabelsRequest) GetName() string {
@@ -2314,7 +2420,7 @@ type MapOffsetRequest struct {
 
 func (x *MapOffsetRequest) Reset() {
 	*x = MapOffsetRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2432,7 @@ func (x *MapOffsetRequest) String() string {
 func (*MapOffsetRequest) ProtoMessage() {}
 
 func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2445,7 @@ func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetRequest.ProtoReflect.Descriptor instead.
 func (*MapOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MapOffsetRequest) GetName() string {
@@ -2375,7 +2481,7 @@ type MapOffsetResponse struct {
 
 func (x *MapOffsetResponse) Reset() {
 	*x = MapOffsetResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[33]
+	mi := &file_varve_v1_volume_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2493,7 @@ func (x *MapOffsetResponse) String() string {
 func (*MapOffsetResponse) ProtoMessage() {}
 
 func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[33]
+	mi := &file_varve_v1_volume_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2506,7 @@ func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetResponse.ProtoReflect.Descriptor instead.
 func (*MapOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MapOffsetResponse) GetHash() string {
@@ -2432,7 +2538,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[34]
+	mi := &file_varve_v1_volume_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2550,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[34]
+	mi := &file_varve_v1_volume_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2563,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{34}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetHistoryRequest) GetName() string {
@@ -2503,7 +2609,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_varve_v1_volume_proto_msgTypes[35]
+	mi := &file_varve_v1_volume_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2621,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[35]
+	mi := &file_varve_v1_volume_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2634,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{35}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *History) GetFrom() *timestamppb.Timestamp {
@@ -2591,7 +2697,7 @@ type HistoryBucket struct {
 
 func (x *HistoryBucket) Reset() {
 	*x = HistoryBucket{}
-	mi := &file_varve_v1_volume_proto_msgTypes[36]
+	mi := &file_varve_v1_volume_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2709,7 @@ func (x *HistoryBucket) String() string {
 func (*HistoryBucket) ProtoMessage() {}
 
 func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[36]
+	mi := &file_varve_v1_volume_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2722,7 @@ func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBucket.ProtoReflect.Descriptor instead.
 func (*HistoryBucket) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{36}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HistoryBucket) GetStartTime() *timestamppb.Timestamp {
@@ -2679,7 +2785,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_varve_v1_volume_proto_msgTypes[37]
+	mi := &file_varve_v1_volume_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2797,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[37]
+	mi := &file_varve_v1_volume_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2810,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{37}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HistoryEvent) GetTime() *timestamppb.Timestamp {
@@ -2741,7 +2847,7 @@ type DiffVolumeRequest struct {
 
 func (x *DiffVolumeRequest) Reset() {
 	*x = DiffVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[38]
+	mi := &file_varve_v1_volume_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2859,7 @@ func (x *DiffVolumeRequest) String() string {
 func (*DiffVolumeRequest) ProtoMessage() {}
 
 func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[38]
+	mi := &file_varve_v1_volume_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2872,7 @@ func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DiffVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{38}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DiffVolumeRequest) GetName() string {
@@ -2808,7 +2914,7 @@ type DiffVolumeResponse struct {
 
 func (x *DiffVolumeResponse) Reset() {
 	*x = DiffVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[39]
+	mi := &file_varve_v1_volume_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2926,7 @@ func (x *DiffVolumeResponse) String() string {
 func (*DiffVolumeResponse) ProtoMessage() {}
 
 func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[39]
+	mi := &file_varve_v1_volume_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2939,7 @@ func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeResponse.ProtoReflect.Descriptor instead.
 func (*DiffVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{39}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiffVolumeResponse) GetRanges() []*ByteRange {
@@ -2860,7 +2966,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_varve_v1_volume_proto_msgTypes[40]
+	mi := &file_varve_v1_volume_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2978,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[40]
+	mi := &file_varve_v1_volume_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2991,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{40}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -3101,7 +3207,14 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\"1\n" +
 	"\x15SetClusterHoldRequest\x12\x18\n" +
-	"\arelease\x18\x01 \x01(\bR\arelease\"\xb3\x01\n" +
+	"\arelease\x18\x01 \x01(\bR\arelease\"R\n" +
+	"\x12LockClusterRequest\x12<\n" +
+	"\funlock_delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vunlockDelay\"\xa0\x01\n" +
+	"\vClusterLock\x12\x16\n" +
+	"\x06locked\x18\x01 \x01(\bR\x06locked\x12<\n" +
+	"\funlock_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\vunlockDelay\x12;\n" +
+	"\vunlock_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"unlockTime\"\xb3\x01\n" +
 	"\x13UpdateLabelsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\x03set\x18\x02 \x03(\v2&.varve.v1.UpdateLabelsRequest.SetEntryR\x03set\x12\x16\n" +
@@ -3154,7 +3267,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\f_next_offset\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length2\xeb\f\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length2\xef\r\n" +
 	"\rVolumeService\x12?\n" +
 	"\fCreateVolume\x12\x1d.varve.v1.CreateVolumeRequest\x1a\x10.varve.v1.Volume\x129\n" +
 	"\tGetVolume\x12\x1a.varve.v1.GetVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
@@ -3175,7 +3288,9 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\fSetRetention\x12\x1d.varve.v1.SetRetentionRequest\x1a\x10.varve.v1.Volume\x12C\n" +
 	"\x0eSetWriteLimits\x12\x1f.varve.v1.SetWriteLimitsRequest\x1a\x10.varve.v1.Volume\x125\n" +
 	"\aSetHold\x12\x18.varve.v1.SetHoldRequest\x1a\x10.varve.v1.Volume\x12I\n" +
-	"\x0eSetClusterHold\x12\x1f.varve.v1.SetClusterHoldRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
+	"\x0eSetClusterHold\x12\x1f.varve.v1.SetClusterHoldRequest\x1a\x16.google.protobuf.Empty\x12B\n" +
+	"\vLockCluster\x12\x1c.varve.v1.LockClusterRequest\x1a\x15.varve.v1.ClusterLock\x12>\n" +
+	"\rUnlockCluster\x12\x16.google.protobuf.Empty\x1a\x15.varve.v1.ClusterLock\x12?\n" +
 	"\fUpdateLabels\x12\x1d.varve.v1.UpdateLabelsRequest\x1a\x10.varve.v1.Volume\x12D\n" +
 	"\tMapOffset\x12\x1a.varve.v1.MapOffsetRequest\x1a\x1b.varve.v1.MapOffsetResponse\x12<\n" +
 	"\n" +
@@ -3195,7 +3310,7 @@ func file_varve_v1_volume_proto_rawDescGZIP() []byte {
 	return file_varve_v1_volume_proto_rawDescData
 }
 
-var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_varve_v1_volume_proto_goTypes = []any{
 	(*Volume)(nil),                // 0: varve.v1.Volume
 	(*TimeRange)(nil),             // 1: varve.v1.TimeRange
@@ -3228,128 +3343,137 @@ var file_varve_v1_volume_proto_goTypes = []any{
 	(*SetWriteLimitsRequest)(nil), // 28: varve.v1.SetWriteLimitsRequest
 	(*SetHoldRequest)(nil),        // 29: varve.v1.SetHoldRequest
 	(*SetClusterHoldRequest)(nil), // 30: varve.v1.SetClusterHoldRequest
-	(*UpdateLabelsRequest)(nil),   // 31: varve.v1.UpdateLabelsRequest
-	(*MapOffsetRequest)(nil),      // 32: varve.v1.MapOffsetRequest
-	(*MapOffsetResponse)(nil),     // 33: varve.v1.MapOffsetResponse
-	(*GetHistoryRequest)(nil),     // 34: varve.v1.GetHistoryRequest
-	(*History)(nil),               // 35: varve.v1.History
-	(*HistoryBucket)(nil),         // 36: varve.v1.HistoryBucket
-	(*HistoryEvent)(nil),          // 37: varve.v1.HistoryEvent
-	(*DiffVolumeRequest)(nil),     // 38: varve.v1.DiffVolumeRequest
-	(*DiffVolumeResponse)(nil),    // 39: varve.v1.DiffVolumeResponse
-	(*ByteRange)(nil),             // 40: varve.v1.ByteRange
-	nil,                           // 41: varve.v1.Volume.LabelsEntry
-	nil,                           // 42: varve.v1.CreateVolumeRequest.LabelsEntry
-	nil,                           // 43: varve.v1.CloneVolumeRequest.LabelsEntry
-	nil,                           // 44: varve.v1.UpdateLabelsRequest.SetEntry
-	(*durationpb.Duration)(nil),   // 45: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 46: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 47: google.protobuf.Empty
+	(*LockClusterRequest)(nil),    // 31: varve.v1.LockClusterRequest
+	(*ClusterLock)(nil),           // 32: varve.v1.ClusterLock
+	(*UpdateLabelsRequest)(nil),   // 33: varve.v1.UpdateLabelsRequest
+	(*MapOffsetRequest)(nil),      // 34: varve.v1.MapOffsetRequest
+	(*MapOffsetResponse)(nil),     // 35: varve.v1.MapOffsetResponse
+	(*GetHistoryRequest)(nil),     // 36: varve.v1.GetHistoryRequest
+	(*History)(nil),               // 37: varve.v1.History
+	(*HistoryBucket)(nil),         // 38: varve.v1.HistoryBucket
+	(*HistoryEvent)(nil),          // 39: varve.v1.HistoryEvent
+	(*DiffVolumeRequest)(nil),     // 40: varve.v1.DiffVolumeRequest
+	(*DiffVolumeResponse)(nil),    // 41: varve.v1.DiffVolumeResponse
+	(*ByteRange)(nil),             // 42: varve.v1.ByteRange
+	nil,                           // 43: varve.v1.Volume.LabelsEntry
+	nil,                           // 44: varve.v1.CreateVolumeRequest.LabelsEntry
+	nil,                           // 45: varve.v1.CloneVolumeRequest.LabelsEntry
+	nil,                           // 46: varve.v1.UpdateLabelsRequest.SetEntry
+	(*durationpb.Duration)(nil),   // 47: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 48: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 49: google.protobuf.Empty
 }
 var file_varve_v1_volume_proto_depIdxs = []int32{
-	45, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
-	41, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
-	46, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
-	46, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
-	46, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
+	47, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
+	43, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
+	48, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
+	48, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
+	48, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
 	3,  // 5: varve.v1.Volume.source_instant:type_name -> varve.v1.Instant
 	1,  // 6: varve.v1.Volume.expired_ranges:type_name -> varve.v1.TimeRange
 	1,  // 7: varve.v1.Volume.last_expiry:type_name -> varve.v1.TimeRange
 	3,  // 8: varve.v1.TimeRange.from:type_name -> varve.v1.Instant
 	3,  // 9: varve.v1.TimeRange.to:type_name -> varve.v1.Instant
 	1,  // 10: varve.v1.ExpireHistoryRequest.range:type_name -> varve.v1.TimeRange
-	46, // 11: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	45, // 12: varve.v1.Instant.age:type_name -> google.protobuf.Duration
-	45, // 13: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	42, // 14: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	48, // 11: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	47, // 12: varve.v1.Instant.age:type_name -> google.protobuf.Duration
+	47, // 13: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	44, // 14: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
 	0,  // 15: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
 	3,  // 16: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
 	4,  // 17: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	45, // 18: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	46, // 19: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	47, // 18: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	48, // 19: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
 	4,  // 20: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	45, // 21: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	47, // 21: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
 	14, // 22: varve.v1.ListViewsResponse.views:type_name -> varve.v1.View
-	46, // 23: varve.v1.View.view_time:type_name -> google.protobuf.Timestamp
+	48, // 23: varve.v1.View.view_time:type_name -> google.protobuf.Timestamp
 	3,  // 24: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
 	4,  // 25: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	46, // 26: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	46, // 27: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	48, // 26: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	48, // 27: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
 	3,  // 28: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	43, // 29: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	45, // 30: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	45, // 29: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	47, // 30: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
 	4,  // 31: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
 	25, // 32: varve.v1.PurgeVolumeResponse.retained_by:type_name -> varve.v1.Retainer
-	45, // 33: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	44, // 34: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
-	3,  // 35: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	46, // 36: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
-	46, // 37: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	46, // 38: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	45, // 39: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	46, // 40: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	46, // 41: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	45, // 42: varve.v1.History.step:type_name -> google.protobuf.Duration
-	36, // 43: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	37, // 44: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	46, // 45: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	46, // 46: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
-	3,  // 47: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
-	3,  // 48: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	40, // 49: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
-	5,  // 50: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
-	6,  // 51: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
-	7,  // 52: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
-	9,  // 53: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
-	11, // 54: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
-	12, // 55: varve.v1.VolumeService.ListViews:input_type -> varve.v1.ListViewsRequest
-	15, // 56: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
-	15, // 57: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
-	17, // 58: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
-	2,  // 59: varve.v1.VolumeService.ExpireHistory:input_type -> varve.v1.ExpireHistoryRequest
-	19, // 60: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
-	20, // 61: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
-	21, // 62: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
-	22, // 63: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
-	23, // 64: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
-	26, // 65: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
-	27, // 66: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	28, // 67: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
-	29, // 68: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	30, // 69: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
-	31, // 70: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	32, // 71: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	34, // 72: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	38, // 73: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 74: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 75: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	8,  // 76: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	10, // 77: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 78: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	13, // 79: varve.v1.VolumeService.ListViews:output_type -> varve.v1.ListViewsResponse
-	16, // 80: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
-	47, // 81: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
-	18, // 82: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 83: varve.v1.VolumeService.ExpireHistory:output_type -> varve.v1.Volume
-	0,  // 84: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 85: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 86: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 87: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	24, // 88: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
-	0,  // 89: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
-	0,  // 90: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 91: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
-	0,  // 92: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	47, // 93: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
-	0,  // 94: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	33, // 95: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	35, // 96: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	39, // 97: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	74, // [74:98] is the sub-list for method output_type
-	50, // [50:74] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	47, // 33: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	47, // 34: varve.v1.LockClusterRequest.unlock_delay:type_name -> google.protobuf.Duration
+	47, // 35: varve.v1.ClusterLock.unlock_delay:type_name -> google.protobuf.Duration
+	48, // 36: varve.v1.ClusterLock.unlock_time:type_name -> google.protobuf.Timestamp
+	46, // 37: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	3,  // 38: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
+	48, // 39: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	48, // 40: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	48, // 41: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	47, // 42: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	48, // 43: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	48, // 44: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	47, // 45: varve.v1.History.step:type_name -> google.protobuf.Duration
+	38, // 46: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	39, // 47: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	48, // 48: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	48, // 49: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	3,  // 50: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
+	3,  // 51: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
+	42, // 52: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	5,  // 53: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
+	6,  // 54: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
+	7,  // 55: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
+	9,  // 56: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
+	11, // 57: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
+	12, // 58: varve.v1.VolumeService.ListViews:input_type -> varve.v1.ListViewsRequest
+	15, // 59: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
+	15, // 60: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
+	17, // 61: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
+	2,  // 62: varve.v1.VolumeService.ExpireHistory:input_type -> varve.v1.ExpireHistoryRequest
+	19, // 63: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
+	20, // 64: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
+	21, // 65: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
+	22, // 66: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
+	23, // 67: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
+	26, // 68: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
+	27, // 69: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
+	28, // 70: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
+	29, // 71: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	30, // 72: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	31, // 73: varve.v1.VolumeService.LockCluster:input_type -> varve.v1.LockClusterRequest
+	49, // 74: varve.v1.VolumeService.UnlockCluster:input_type -> google.protobuf.Empty
+	33, // 75: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	34, // 76: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	36, // 77: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	40, // 78: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 79: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 80: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	8,  // 81: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	10, // 82: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 83: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	13, // 84: varve.v1.VolumeService.ListViews:output_type -> varve.v1.ListViewsResponse
+	16, // 85: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
+	49, // 86: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
+	18, // 87: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 88: varve.v1.VolumeService.ExpireHistory:output_type -> varve.v1.Volume
+	0,  // 89: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 90: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 91: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 92: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	24, // 93: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
+	0,  // 94: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
+	0,  // 95: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 96: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
+	0,  // 97: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	49, // 98: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	32, // 99: varve.v1.VolumeService.LockCluster:output_type -> varve.v1.ClusterLock
+	32, // 100: varve.v1.VolumeService.UnlockCluster:output_type -> varve.v1.ClusterLock
+	0,  // 101: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	35, // 102: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	37, // 103: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	41, // 104: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	79, // [79:105] is the sub-list for method output_type
+	53, // [53:79] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_volume_proto_init() }
@@ -3366,14 +3490,14 @@ func file_varve_v1_volume_proto_init() {
 	file_varve_v1_volume_proto_msgTypes[4].OneofWrappers = []any{}
 	file_varve_v1_volume_proto_msgTypes[10].OneofWrappers = []any{}
 	file_varve_v1_volume_proto_msgTypes[28].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[39].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_volume_proto_rawDesc), len(file_varve_v1_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

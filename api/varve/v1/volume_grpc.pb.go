@@ -40,6 +40,8 @@ const (
 	VolumeService_SetWriteLimits_FullMethodName = "/varve.v1.VolumeService/SetWriteLimits"
 	VolumeService_SetHold_FullMethodName        = "/varve.v1.VolumeService/SetHold"
 	VolumeService_SetClusterHold_FullMethodName = "/varve.v1.VolumeService/SetClusterHold"
+	VolumeService_LockCluster_FullMethodName    = "/varve.v1.VolumeService/LockCluster"
+	VolumeService_UnlockCluster_FullMethodName  = "/varve.v1.VolumeService/UnlockCluster"
 	VolumeService_UpdateLabels_FullMethodName   = "/varve.v1.VolumeService/UpdateLabels"
 	VolumeService_MapOffset_FullMethodName      = "/varve.v1.VolumeService/MapOffset"
 	VolumeService_GetHistory_FullMethodName     = "/varve.v1.VolumeService/GetHistory"
@@ -92,6 +94,11 @@ type VolumeServiceClient interface {
 	SetHold(ctx context.Context, in *SetHoldRequest, opts ...grpc.CallOption) (*Volume, error)
 	// SetClusterHold is SetHold for all present and future volumes.
 	SetClusterHold(ctx context.Context, in *SetClusterHoldRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// LockCluster makes the requests that destroy history early fail with FAILED_PRECONDITION, for every role.
+	// It cancels a pending unlock, and cannot shorten the delay. It needs cluster version 3.
+	LockCluster(ctx context.Context, in *LockClusterRequest, opts ...grpc.CallOption) (*ClusterLock, error)
+	// UnlockCluster ends the lock after its delay. A repetition does not restart the delay.
+	UnlockCluster(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ClusterLock, error)
 	UpdateLabels(ctx context.Context, in *UpdateLabelsRequest, opts ...grpc.CallOption) (*Volume, error)
 	// MapOffset returns the hash of the block at an offset.
 	MapOffset(ctx context.Context, in *MapOffsetRequest, opts ...grpc.CallOption) (*MapOffsetResponse, error)
@@ -309,6 +316,26 @@ func (c *volumeServiceClient) SetClusterHold(ctx context.Context, in *SetCluster
 	return out, nil
 }
 
+func (c *volumeServiceClient) LockCluster(ctx context.Context, in *LockClusterRequest, opts ...grpc.CallOption) (*ClusterLock, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterLock)
+	err := c.cc.Invoke(ctx, VolumeService_LockCluster_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeServiceClient) UnlockCluster(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ClusterLock, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterLock)
+	err := c.cc.Invoke(ctx, VolumeService_UnlockCluster_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeServiceClient) UpdateLabels(ctx context.Context, in *UpdateLabelsRequest, opts ...grpc.CallOption) (*Volume, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Volume)
@@ -395,6 +422,11 @@ type VolumeServiceServer interface {
 	SetHold(context.Context, *SetHoldRequest) (*Volume, error)
 	// SetClusterHold is SetHold for all present and future volumes.
 	SetClusterHold(context.Context, *SetClusterHoldRequest) (*emptypb.Empty, error)
+	// LockCluster makes the requests that destroy history early fail with FAILED_PRECONDITION, for every role.
+	// It cancels a pending unlock, and cannot shorten the delay. It needs cluster version 3.
+	LockCluster(context.Context, *LockClusterRequest) (*ClusterLock, error)
+	// UnlockCluster ends the lock after its delay. A repetition does not restart the delay.
+	UnlockCluster(context.Context, *emptypb.Empty) (*ClusterLock, error)
 	UpdateLabels(context.Context, *UpdateLabelsRequest) (*Volume, error)
 	// MapOffset returns the hash of the block at an offset.
 	MapOffset(context.Context, *MapOffsetRequest) (*MapOffsetResponse, error)
@@ -471,6 +503,12 @@ func (UnimplementedVolumeServiceServer) SetHold(context.Context, *SetHoldRequest
 }
 func (UnimplementedVolumeServiceServer) SetClusterHold(context.Context, *SetClusterHoldRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetClusterHold not implemented")
+}
+func (UnimplementedVolumeServiceServer) LockCluster(context.Context, *LockClusterRequest) (*ClusterLock, error) {
+	return nil, status.Error(codes.Unimplemented, "method LockCluster not implemented")
+}
+func (UnimplementedVolumeServiceServer) UnlockCluster(context.Context, *emptypb.Empty) (*ClusterLock, error) {
+	return nil, status.Error(codes.Unimplemented, "method UnlockCluster not implemented")
 }
 func (UnimplementedVolumeServiceServer) UpdateLabels(context.Context, *UpdateLabelsRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateLabels not implemented")
@@ -865,6 +903,42 @@ func _VolumeService_SetClusterHold_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _VolumeService_LockCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LockClusterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).LockCluster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_LockCluster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).LockCluster(ctx, req.(*LockClusterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _VolumeService_UnlockCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).UnlockCluster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_UnlockCluster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).UnlockCluster(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _VolumeService_UpdateLabels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(UpdateLabelsRequest)
 	if err := dec(in); err != nil {
@@ -1023,6 +1097,14 @@ var VolumeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetClusterHold",
 			Handler:    _VolumeService_SetClusterHold_Handler,
+		},
+		{
+			MethodName: "LockCluster",
+			Handler:    _VolumeService_LockCluster_Handler,
+		},
+		{
+			MethodName: "UnlockCluster",
+			Handler:    _VolumeService_UnlockCluster_Handler,
 		},
 		{
 			MethodName: "UpdateLabels",

@@ -66,9 +66,9 @@ func (b backupCopier) copyEntry(entry Entry) (copies []Entry, pin Pin, err error
 
 // ReleaseBackups ends the retention for the backups created before a time, interrupted ones
 // included, and returns the number of those backups.
-func (c *Catalog) ReleaseBackups(ctx context.Context, before clock.Timestamp) (backupCount int, err error) {
-	setTimes, setsErr := c.releaseRootSets(ctx, before)
-	pinTimes, pinsErr := c.releaseBackupPins(ctx, before)
+func (c *Catalog) ReleaseBackups(ctx context.Context, before clock.Timestamp, conditions ...Option) (backupCount int, err error) {
+	setTimes, setsErr := c.releaseRootSets(ctx, before, conditions)
+	pinTimes, pinsErr := c.releaseBackupPins(ctx, before, conditions)
 	times := slices.Concat(setTimes, pinTimes)
 	slices.Sort(times)
 	return len(slices.Compact(times)), errors.Join(setsErr, pinsErr)

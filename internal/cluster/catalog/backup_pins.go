@@ -8,7 +8,7 @@ import (
 )
 
 // releaseBackupPins deletes the pin records of backups, which version.Cluster1 has stored, and returns the BackupTime of each.
-func (c *Catalog) releaseBackupPins(ctx context.Context, before clock.Timestamp) (times []clock.Timestamp, err error) {
+func (c *Catalog) releaseBackupPins(ctx context.Context, before clock.Timestamp, conditions []Option) (times []clock.Timestamp, err error) {
 	records, err := c.pins.List(ctx, "")
 	if err != nil {
 		return nil, err
@@ -17,5 +17,5 @@ func (c *Catalog) releaseBackupPins(ctx context.Context, before clock.Timestamp)
 	for _, pin := range records {
 		times = append(times, pin.Value.BackupTime)
 	}
-	return times, c.pins.DeleteListed(ctx, records)
+	return times, c.pins.DeleteListed(ctx, records, conditions...)
 }

@@ -179,11 +179,11 @@ func (c *Catalog) removeBackupRoots(ctx context.Context, keyPrefix string, isRem
 }
 
 // releaseRootSets returns the times of the sets that it deletes.
-func (c *Catalog) releaseRootSets(ctx context.Context, before clock.Timestamp) (times []clock.Timestamp, err error) {
+func (c *Catalog) releaseRootSets(ctx context.Context, before clock.Timestamp, conditions []Option) (times []clock.Timestamp, err error) {
 	sets, err := c.rootSets.List(ctx, "")
 	for _, set := range sets {
 		if err == nil && set.Value.BackupTime < before {
-			times, err = append(times, set.Value.BackupTime), c.deleteRootSet(ctx, set)
+			times, err = append(times, set.Value.BackupTime), c.deleteRootSet(ctx, set, conditions...)
 		}
 	}
 	return times, err

@@ -227,7 +227,8 @@ func (v *view) listAwaitedNodes(losses []id.Node) (names []id.Node) {
 	return names
 }
 
-func (s *Service) listAwaitedNodes() []id.Node {
+// ListAwaitedNodes returns the delisted nodes that may have the last copy of a block.
+func (s *Service) ListAwaitedNodes() []id.Node {
 	if current := s.backlog.getView(); current != nil {
 		return current.listAwaitedNodes(s.diskLosses.getRecord().Value)
 	}

@@ -148,7 +148,7 @@ func NewService(config Config) *Service {
 		s.copyLocks[index] = semaphore.NewWeighted(1)
 	}
 	s.registerMetrics()
-	config.Client.SetUnlistedSource(s.listAwaitedNodes)
+	config.Client.SetUnlistedSource(s.ListAwaitedNodes)
 	config.Server.ObserveSparePuts(s.backlog.addSparePuts)
 	transport.HandleTyped(config.Endpoint, compareMethod, s.handleCompare)
 	transport.HandleTyped(config.Endpoint, offerMethod, s.handleOffer)

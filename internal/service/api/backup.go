@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"math"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/clock"
@@ -28,12 +27,16 @@ func (s *backupService) CreateBackup(ctx context.Context, request *varvev1.Creat
 }
 
 func (s *backupService) ReleaseBackups(ctx context.Context, request *varvev1.ReleaseBackupsRequest) (*varvev1.ReleaseBackupsResponse, error) {
-	before := clock.Timestamp(math.MaxInt64)
+	var before clock.Timestamp
 	if request.Before != nil {
-		before = parseTimestamp(request.Before)
+		before = max(parseTimestamp(request.Before), 1)
 	}
-	count, err := s.Catalog.ReleaseBackups(ctx, before)
-	return &varvev1.ReleaseBackupsResponse{ReleasedBackupCount: uint32(count)}, err
+	count, releasedBefore, err := s.Volumes.ReleaseBackups(ctx, before)
+	response := &varvev1.ReleaseBackupsResponse{ReleasedBackupCount: uint32(count)}
+	if releasedBefore < before {
+		response.LimitedByLock = new(true)
+	}
+	return response, err
 }
 
 func (s *backupService) ClaimVolumes(ctx context.Context, request *varvev1.ClaimVolumesRequest) (*varvev1.ClaimVolumesResponse, error) {

@@ -37,7 +37,7 @@ var errorCodes = []struct {
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed,
 		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 		volume.ErrBackupIncomplete, standby.ErrRefused, standby.ErrPeerUnavailable, standby.ErrSourceNotFenced,
-		volume.ErrRestoreSuperseded,
+		volume.ErrRestoreSuperseded, volume.ErrLocked, volume.ErrLockUnsupported,
 	}},
 	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},

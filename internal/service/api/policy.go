@@ -62,6 +62,8 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_SetWriteLimits_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SetHold_FullMethodName:        {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SetClusterHold_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.VolumeService_LockCluster_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
+	varvev1.VolumeService_UnlockCluster_FullMethodName:  {roles: administrators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_PurgeVolume_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_ExpireHistory_FullMethodName:  {roles: administrators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SalvageVolume_FullMethodName:  {roles: administrators, isAudited: true, ordersAttempts: true},

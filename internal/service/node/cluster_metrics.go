@@ -47,6 +47,10 @@ var statusGauges = []statusGauge{
 		func(s *varvev1.ClusterStatus) float64 { return float64(s.FailedStandbyCount) }),
 	newStatusGauge("varve_cluster_guarded_standbys", "Standbys that keep history that their source has changed.",
 		func(s *varvev1.ClusterStatus) float64 { return float64(s.GuardedStandbyCount) }),
+	newStatusGauge("varve_cluster_locked", "1 while no credential can destroy history early.",
+		func(s *varvev1.ClusterStatus) float64 { return convertBool(s.Locked) }),
+	newStatusGauge("varve_cluster_unlock_timestamp_seconds", "End of the lock while an unlock is pending, or 0.",
+		func(s *varvev1.ClusterStatus) float64 { return float64(s.UnlockTime.GetSeconds()) }),
 	newStatusGauge("varve_cluster_down_nodes", "Nodes that do not answer this voter.", func(s *varvev1.ClusterStatus) (count float64) {
 		for _, node := range s.Nodes {
 			count += convertBool(node.State == stateDown || node.State == stateUnresponsive)

@@ -57,6 +57,9 @@ func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) err
 	if name == s.self.Name || isListed && len(s.collectReports(ctx, []membership.Node{node})) > 0 {
 		return fmt.Errorf("node %s %w", name, voter.ErrRunning)
 	}
+	if err := s.checkLockAllowsDestruction(ctx, name, members, voters.Available); err != nil {
+		return err
+	}
 	if err := s.voters.DeclareDestroyed(ctx, name, members); err != nil {
 		return err
 	}
@@ -219,11 +222,15 @@ func checkRemainingNodes(tx *catalog.Transaction, registry *membership.Registry,
 func (s *clusterService) checkHoldsNoLog(ctx context.Context, name id.Node) error {
 	volumes, err := s.catalog.ListVolumes(ctx)
 	for _, volume := range volumes {
-		for _, segment := range volume.Segments {
-			if slices.ContainsFunc(segment.Members, func(member catalog.Member) bool { return member.Node == name }) {
-				return fmt.Errorf("node %s still holds the log of volume %s", name, volume.Name)
-			}
+		if isLogMember(volume, name) {
+			return fmt.Errorf("node %s still holds the log of volume %s", name, volume.Name)
 		}
 	}
 	return err
+}
+
+func isLogMember(volume catalog.Volume, name id.Node) bool {
+	return slices.ContainsFunc(volume.Segments, func(segment catalog.Segment) bool {
+		return slices.ContainsFunc(segment.Members, func(member catalog.Member) bool { return member.Node == name })
+	})
 }

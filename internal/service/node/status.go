@@ -241,6 +241,7 @@ func (o *observation) addVolumeStatus(status *varvev1.ClusterStatus) {
 	for _, unfinished := range o.volumes.UnfinishedRestores {
 		addFinding(&status.Warnings, "a %v", unfinished)
 	}
+	addLockStatus(status, o.volumes.Lock)
 	if o.volumes.ClusterHold {
 		addFinding(&status.Warnings, "the cluster is on hold, so no history expires; end that with `varve cluster hold --release`")
 	}

@@ -24,6 +24,8 @@ func newClusterCommand(app *application) *cobra.Command {
 		newClusterGCCommand(app),
 		newClusterScrubCommand(app),
 		newClusterHoldCommand(app),
+		newClusterLockCommand(app),
+		newClusterUnlockCommand(app),
 		newClusterPairCommand(app),
 		newClusterPeersCommand(app),
 		newClusterUnpairCommand(app),

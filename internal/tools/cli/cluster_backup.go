@@ -54,11 +54,15 @@ The cluster retains the data that it names until the backup is released.`,
 		}
 		createdAt := clock.FromTime(backup.CreatedAt.AsTime())
 		horizon := createdAt.Add(-keep)
-		if _, err := service.ReleaseBackups(ctx, &varvev1.ReleaseBackupsRequest{Before: timestamppb.New(horizon.Time())}); err != nil {
+		released, err := service.ReleaseBackups(ctx, &varvev1.ReleaseBackupsRequest{Before: timestamppb.New(horizon.Time())})
+		if err != nil {
 			return err
 		}
-		return app.printBackup(*path, createdAt, int(backup.VolumeCount), fmt.Sprintf("Backups from before %s are no longer restorable.", horizon),
-			backup.IncompleteVolumes...)
+		note := fmt.Sprintf("Backups from before %s are no longer restorable.", horizon)
+		if released.GetLimitedByLock() {
+			note = "The cluster is locked, so only the backups that are older than its unlock delay were released."
+		}
+		return app.printBackup(*path, createdAt, int(backup.VolumeCount), note, backup.IncompleteVolumes...)
 	})
 	return command
 }

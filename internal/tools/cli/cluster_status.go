@@ -49,6 +49,9 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 		fmt.Fprintf(w, "At the last GC:\t%s live data, %s history\n", units.FormatBytes(status.LiveBytes), units.FormatBytes(status.HistoryBytes))
 	}
 	fmt.Fprintf(w, "Garbage:\t%s\n", units.FormatBytes(status.GarbageBytes))
+	if status.Locked {
+		printLock(w, &varvev1.ClusterLock{Locked: true, UnlockDelay: status.UnlockDelay, UnlockTime: status.UnlockTime})
+	}
 	if status.StandbyCount > 0 {
 		fmt.Fprintf(w, "Standbys:\t%d, at most %s behind once copied\n", status.StandbyCount, convertLag(status.MaxStandbyLagSeconds))
 	}

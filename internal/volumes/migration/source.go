@@ -232,11 +232,22 @@ func (s *source) handleRelease(ctx context.Context, peer string, moveID id.Move)
 	return struct{}{}, err
 }
 
-// startRelease deletes the pins of a hydrating move, and keeps its manifest.
+const releaseAction = "release a moved volume without a copy"
+
+// startRelease deletes the pins of a hydrating move, and keeps its manifest. A locked cluster keeps a copy of the volume.
 func (s *source) startRelease(ctx context.Context, moveID id.Move) (registry.Move, error) {
 	move, err := s.Registry.GetMove(ctx, moveID)
 	if err != nil || move.State != registry.Hydrating {
 		return move, err
+	}
+	var conditions []catalog.Option
+	switch err := s.Volumes.CheckUnlocked(ctx, releaseAction); {
+	case errors.Is(err, volume.ErrLocked):
+		move.KeepsCopy = true
+	case err != nil:
+		return move, err
+	case !move.KeepsCopy: // After a concurrent lock, the destination repeats the release.
+		conditions = append(conditions, s.Volumes.RequireUnlocked(releaseAction))
 	}
 	if err := s.keepDepartedCopy(ctx, move); err != nil {
 		return move, err
@@ -248,7 +259,10 @@ func (s *source) startRelease(ctx context.Context, moveID id.Move) (registry.Mov
 	if err != nil {
 		return move, err
 	}
-	return s.Registry.UpdateMove(ctx, moveID, newTransition(registry.Releasing, registry.Hydrating), s.Registry.SetManifest(moveID, manifest))
+	return s.Registry.UpdateMove(ctx, moveID, func(current *registry.Move) error {
+		current.KeepsCopy = move.KeepsCopy
+		return newTransition(registry.Releasing, registry.Hydrating)(current)
+	}, append(conditions, s.Registry.SetManifest(moveID, manifest))...)
 }
 
 // loadManifest returns nil if the catalog does not know what move hands over.

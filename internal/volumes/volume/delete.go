@@ -78,7 +78,7 @@ func (l *Lifecycle) purgeByName(ctx context.Context, name string) (catalog.Volum
 			return volume, err
 		}
 	}
-	return volume, l.purgeVolume(ctx, volume, recordRequest)
+	return volume, l.purgeVolume(ctx, volume, requireUnlocked(l.retention, "purge a volume"), recordRequest)
 }
 
 // resumePurge returns the result of Catalog.FindPurgedVolume for the attempt of ctx, and applies removeUnusedRecord to that volume.

@@ -26,6 +26,7 @@ var (
 	ErrHeld               = transport.NewError(0x050a, "history is on hold")
 	ErrShortensRetention  = transport.NewError(0x050b, "only an administrator can shorten retention")
 	ErrPoolFull           = transport.NewError(0x050c, "block pool is full")
+	ErrLocked             = transport.NewError(0x050d, "the cluster is locked")
 	ErrDeviceInUse        = transport.NewError(0x0520, "block device is in use")
 	ErrDeviceUnavailable  = transport.NewError(0x0521, "cannot provide a block device")
 	ErrDataLost           = writelog.ErrDataLost

@@ -15,6 +15,8 @@ import (
 // MaxExpiredRangeCount bounds the record of a volume, which every publish rewrites.
 const MaxExpiredRangeCount = 256
 
+const expiryAction = "expire history"
+
 // ExpireRequest holds the parameters of Trimmer.Expire.
 type ExpireRequest struct {
 	Name   string
@@ -53,6 +55,9 @@ func (t *Trimmer) checkExpiry(ctx context.Context, volume catalog.Volume, times 
 	if err := cmp.Or(clockErr, stateErr); err != nil {
 		return err
 	}
+	if err := checkUnlocked(state, expiryAction); err != nil {
+		return err
+	}
 	if state.Hold {
 		return errClusterHeld
 	}
@@ -85,8 +90,11 @@ func checkExpiredVolume(volume catalog.Volume) error {
 func (f *Flusher) newExpiryChange(volumeID id.Volume, volumeName string, expiry catalog.VolumeExpiry) destage.Change {
 	detail := fmt.Sprintf("after %s and before %s", expiry.Times.From, expiry.Times.To)
 	return destage.Change{
-		Index:   timeindex.Change{Expire: expiry.Times, Events: f.config.newEvents(timeindex.EventExpire, detail)},
-		Options: []catalog.Option{f.retention.RequireNoHold(errClusterHeld), f.plans.RequireNoRestorePlan(f.tasks.ctx, volumeName), catalog.RequestErasure(volumeID)},
+		Index: timeindex.Change{Expire: expiry.Times, Events: f.config.newEvents(timeindex.EventExpire, detail)},
+		Options: []catalog.Option{
+			requireUnlocked(f.retention, expiryAction), f.retention.RequireNoHold(errClusterHeld),
+			f.plans.RequireNoRestorePlan(f.tasks.ctx, volumeName), catalog.RequestErasure(volumeID),
+		},
 		Mutate: func(volume *catalog.Volume) error {
 			if expiry.FromAge > 0 || expiry.ToAge > 0 {
 				volume.LastExpiry = &expiry

@@ -17,6 +17,7 @@ type Health struct {
 	// LogicalBytes is the sum of the sizes of the volumes that are not deleted.
 	LogicalBytes uint64
 	ClusterHold  bool
+	Lock         LockStatus
 	// AttachmentCounts has the number of volumes that are attached to each node.
 	AttachmentCounts map[id.Node]int
 	// UsageByName includes the deleted volumes, which still take space.
@@ -50,7 +51,7 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 	volumes, err := m.config.Catalog.ListVolumes(ctx)
 	members := m.config.Members.GetSnapshot()
 	health := Health{AttachmentCounts: map[id.Node]int{}, UsageByName: map[string]Usage{}, ClusterHold: state.Hold, UnfinishedRestores: checkRestorePlans(plans, volumes)}
-	health.Records = volumes
+	health.Records, health.Lock = volumes, describeLock(state)
 	for _, volume := range volumes {
 		health.UsageByName[volume.Name] = m.getUsage(volume)
 		if volume.DeletedAt == 0 {

@@ -72,13 +72,13 @@ func (r *Registry) getVolume(ctx context.Context, name string) (catalog.Volume, 
 }
 
 // updateVolume applies mutate to the record of a volume, deleted or not.
-func (r *Registry) updateVolume(ctx context.Context, name string, mutate func(*catalog.Volume) error) (info Info, err error) {
+func (r *Registry) updateVolume(ctx context.Context, name string, mutate func(*catalog.Volume) error, options ...catalog.Option) (info Info, err error) {
 	defer translateError(&err)
 	volume, err := r.getVolume(ctx, name)
 	if err != nil {
 		return Info{}, err
 	}
-	volume, err = r.config.Catalog.UpdateVolume(ctx, volume, mutate)
+	volume, err = r.config.Catalog.UpdateVolume(ctx, volume, mutate, options...)
 	return r.DescribeRecord(volume), err
 }
 

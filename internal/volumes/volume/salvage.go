@@ -10,6 +10,8 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/volume/tail"
 )
 
+const salvageAction = "salvage a volume"
+
 // Salvage accepts the loss of log records, and leaves the volume detached at the last
 // write before the first lost one. It only publishes a log that is complete.
 // It also accepts the loss of the patches that the partial writes in the log need.
@@ -21,6 +23,9 @@ func (f *Fencer) Salvage(ctx context.Context, name string, acceptInexactTimes bo
 	defer translateError(&err)
 	volume, err := f.registry.getVolume(ctx, name)
 	if err != nil {
+		return Info{}, err
+	}
+	if err := f.registry.CheckUnlocked(ctx, salvageAction); err != nil {
 		return Info{}, err
 	}
 	// A writer that waits for a patch makes no progress, so this node publishes the log.
@@ -72,7 +77,7 @@ func (f *Fencer) salvageLog(ctx context.Context, volume catalog.Volume) error {
 	taken, err := f.epochs.raiseEpoch(ctx, volume, func(volume *catalog.Volume) error {
 		volume.Attachment = nil
 		return nil
-	})
+	}, f.registry.RequireUnlocked(salvageAction))
 	if err != nil {
 		return err
 	}

@@ -47,13 +47,24 @@ func (s *Settings) SetRetention(ctx context.Context, name string, retention time
 	if err := checkRetention(retention); err != nil {
 		return Info{}, err
 	}
+	var isShorter bool
 	return s.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
-		if retention < volume.Retention && !allowShorten {
+		if isShorter = retention < volume.Retention; isShorter && !allowShorten {
 			return fmt.Errorf("%w: volume %q has retention %s, requested %s", ErrShortensRetention, name, volume.Retention, retention)
 		}
 		volume.Retention = retention
 		return checkMutable(*volume, Precondition{})
-	})
+	}, s.requireUnlockedIf(&isShorter, "shorten a retention"))
+}
+
+// requireUnlockedIf is requireUnlocked if an earlier step of the transaction has set *destroysHistory.
+func (s *Settings) requireUnlockedIf(destroysHistory *bool, action string) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		if !*destroysHistory {
+			return nil
+		}
+		return requireUnlocked(s.retention, action)(tx)
+	}
 }
 
 // SetWriteLimits changes the limits that are not nil. Zero removes a limit. After success, the writer
@@ -77,12 +88,12 @@ func (s *Settings) SetHold(ctx context.Context, name string, hold bool) (Info, e
 	return s.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		volume.Hold = hold
 		return checkNotLeaving(*volume)
-	})
+	}, s.requireUnlockedIf(new(!hold), "release a hold"))
 }
 
 // SetClusterHold is SetHold for all volumes. It is independent of their own holds.
 func (s *Settings) SetClusterHold(ctx context.Context, hold bool) error {
-	return s.retention.SetHold(ctx, hold)
+	return s.retention.SetHold(ctx, hold, s.requireUnlockedIf(new(!hold), "release a hold"))
 }
 
 // SetLabels deletes the labels in remove, and then adds or replaces those in set.

@@ -26,13 +26,17 @@ func (s *Snapshots) DeleteSnapshot(ctx context.Context, volumeName, name string)
 	if err != nil {
 		return err
 	}
-	if err := s.removeSnapshot(ctx, volume, name, s.plans.requireSnapshotOutsidePlans(ctx, volume, name)); !errors.Is(err, catalog.ErrNotFound) {
+	if err := s.removeSnapshot(ctx, volume, name, s.requireDeletionUnlocked(), s.plans.requireSnapshotOutsidePlans(ctx, volume, name)); !errors.Is(err, catalog.ErrNotFound) {
 		return err
 	}
 	if isPurged(volume) {
 		return s.lifecycle.removeUnusedRecord(ctx, volume)
 	}
 	return nil
+}
+
+func (s *Snapshots) requireDeletionUnlocked() catalog.Option {
+	return requireUnlocked(s.retention, "delete a snapshot")
 }
 
 // DeleteRedundantSnapshot is DeleteSnapshot, but returns ErrDestroysInstant unless the snapshot's time remains restorable.
@@ -58,7 +62,7 @@ func (s *Snapshots) DeleteRedundantSnapshot(ctx context.Context, volumeName, nam
 		}
 		return nil
 	})
-	if err := s.removeSnapshot(ctx, volume, name, readVolume, requireRestorable); !errors.Is(err, catalog.ErrNotFound) {
+	if err := s.removeSnapshot(ctx, volume, name, s.requireDeletionUnlocked(), readVolume, requireRestorable); !errors.Is(err, catalog.ErrNotFound) {
 		return err
 	}
 	return nil
@@ -128,7 +132,7 @@ func (s *Snapshots) removeSnapshot(ctx context.Context, volume catalog.Volume, n
 	return s.lifecycle.removeUnusedRecord(ctx, volume)
 }
 
-// expireSnapshots destroys the soft-deleted snapshots of volumes whose retention has elapsed since the deletion,
+// expireSnapshots destroys the soft-deleted snapshots of volumes whose retention, and any unlock delay, has elapsed since the deletion,
 // and the staged ones of aborted groups.
 func (s *Snapshots) expireSnapshots(ctx context.Context, volumes []catalog.Volume, state retention.State) error {
 	if err := s.registry.finishAbandonedGroups(ctx); err != nil {
@@ -146,7 +150,7 @@ func (s *Snapshots) expireSnapshots(ctx context.Context, volumes []catalog.Volum
 	}
 	return runForEach(volumes, func(volume catalog.Volume) error {
 		for _, snapshot := range deleted[volume.ID] {
-			if snapshot.DeletedAt >= state.GetVolumeHorizon(volume) {
+			if snapshot.DeletedAt >= min(state.GetVolumeHorizon(volume), state.GetLockHorizon()) {
 				continue
 			}
 			if err := s.expireSnapshot(ctx, volume, snapshot); err != nil {
@@ -166,6 +170,7 @@ func (s *Snapshots) expireSnapshot(ctx context.Context, volume catalog.Volume, s
 		return nil
 	}
 	err := s.removeSnapshot(ctx, volume, snapshot.Name,
+		s.retention.RequireState(func(state retention.State) error { return checkUnchanged(snapshot.DeletedAt < state.GetLockHorizon()) }),
 		catalog.RequireSnapshotState(snapshot, func(current catalog.Snapshot) error { return checkUnchanged(current.DeletedAt == snapshot.DeletedAt) }),
 		catalog.RequireVolume(volume, func(current catalog.Volume) error {
 			return checkUnchanged(current.Retention == volume.Retention && current.Leaving == 0)

@@ -94,7 +94,7 @@ func (s *Service) Delete(ctx context.Context, name string, conditions ...catalog
 		}
 		return errors.Join(err, r.standbys.Remove(tx, name), r.progress.Remove(tx, name))
 	}
-	_, err := s.Catalog.Transact(ctx, append([]catalog.Option{remove, s.Volumes.RequireNoClusterHold()}, conditions...)...)
+	_, err := s.Catalog.Transact(ctx, append([]catalog.Option{remove, s.Volumes.RequireUnlocked("drop a standby"), s.Volumes.RequireNoClusterHold()}, conditions...)...)
 	if errors.Is(err, volume.ErrNotFound) {
 		return nil
 	}

@@ -53,6 +53,7 @@ type Clock struct {
 	saveNeeded chan struct{}
 	// saveCount rises whenever unsaved is cleared.
 	saveCount atomic.Uint64
+	wasLocked atomic.Bool
 }
 
 // NewClock returns a Clock that has confirmed nothing yet.
@@ -73,6 +74,11 @@ func (c *Clock) Run(ctx context.Context, interval time.Duration) error {
 			c.mutex.Unlock()
 		}
 	})
+	sampler.Go(func() {
+		for retry.Sleep(ctx, lockPollInterval) == nil {
+			_, _ = c.ReadState(ctx) // After an error, WasLocked keeps its result.
+		}
+	})
 	for retry.UntilSuccess(ctx, func() error { return c.savePending(ctx) }) == nil {
 		select {
 		case <-c.saveNeeded:
@@ -90,6 +96,7 @@ func (c *Clock) savePending(ctx context.Context) error {
 	_, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		c.wasLocked.Store(state.IsLocked())
 		observed = c.cluster.ListSteps(c.savedStep) // updateSteps must see a step before it is stored.
 		c.observeTime()
 		c.updateSteps(*state)
@@ -221,6 +228,8 @@ func (c *Clock) advanceState(state *State) {
 		state.confirmRange(c.beforeStep.Earliest, c.beforeStep.Latest)
 	}
 	state.confirmRange(c.continuousSince, end)
+	state.endElapsedLock()
+	c.wasLocked.Store(state.IsLocked())
 }
 
 // ReadState returns the state at the present instant.
@@ -240,14 +249,7 @@ func (c *Clock) ReadState(ctx context.Context) (State, error) {
 
 // SaveState is ReadState, and stores the result. One node calls it periodically.
 func (c *Clock) SaveState(ctx context.Context) (State, error) {
-	record, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
-		c.advanceState(state)
-		return nil
-	})
-	if err == nil {
-		c.noteSaved(record.Value.Pending)
-	}
-	return record.Value, err
+	return c.UpdateState(ctx, func(*State) error { return nil })
 }
 
 // FindSaveTime returns an instant that preceded the last SaveState in backup, or zero.
@@ -260,11 +262,11 @@ func FindSaveTime(backup catalog.Backup) (clock.Timestamp, error) {
 }
 
 // SetHold suspends or resumes all expiry.
-func (c *Clock) SetHold(ctx context.Context, hold bool) error {
+func (c *Clock) SetHold(ctx context.Context, hold bool, options ...catalog.Option) error {
 	_, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
 		state.Hold = hold
 		return nil
-	})
+	}, options...)
 	return err
 }
 

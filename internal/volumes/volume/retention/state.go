@@ -28,6 +28,8 @@ type Gap struct {
 type State struct {
 	// Hold suspends all expiry.
 	Hold bool
+	// Lock is nil while the cluster is unlocked. It needs version.Cluster3.
+	Lock *Lock `cbor:",omitempty"`
 	// ConfirmedTime is the end of the cluster time that the record accounts for.
 	ConfirmedTime clock.Timestamp
 	// Gaps are disjoint, in ascending order, and not after ConfirmedTime.
