@@ -87,7 +87,24 @@ func (s *server) halt() (isDatabaseClosed bool) {
 		return false
 	}
 	defer backendMutex.RUnlock()
-	database := *getPrivateField[*bolt.DB](*getPrivateField[backend.Backend](s.etcd, "be"), "db")
+	s.databaseCloser.closeFile(*getPrivateField[*bolt.DB](*getPrivateField[backend.Backend](s.etcd, "be"), "db"))
+	return !s.log.isInstallingSnapshot(s.etcd.AppliedIndex())
+}
+
+// databaseCloser orders concurrent halts. The one that stops etcd returns only after the file is closed,
+// and later ones leave the database alone, so none overlaps with etcd's own Close.
+type databaseCloser struct {
+	mutex  sync.Mutex
+	closed *bolt.DB
+}
+
+func (c *databaseCloser) closeFile(database *bolt.DB) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed == database {
+		return
+	}
+	c.closed = database
 	if file := *getPrivateField[*os.File](database, "file"); file != nil {
 		// The mapping of the file would keep the lock. Both calls fail if the file is closed already.
 		if connection, err := file.SyscallConn(); err == nil { // Unlike Fd, it excludes a concurrent Close.
@@ -95,5 +112,4 @@ func (s *server) halt() (isDatabaseClosed bool) {
 		}
 		_ = file.Close()
 	}
-	return !s.log.isInstallingSnapshot(s.etcd.AppliedIndex())
 }

@@ -60,17 +60,18 @@ type server struct {
 	raftNode   raft.Node
 	raftTicker *time.Ticker
 	// savedEntries receives each entry after its sync.
-	savedEntries *raft.MemoryStorage
-	incarnation  clock.Timestamp
-	quotaBytes   int64
-	peerHandler  http.Handler
-	grpcServer   *grpc.Server
-	clients      *handoffListener
-	heartbeats   heartbeatRelay
-	streams      streamTracker
-	peers        *rafthttp.Transport
-	log          *logStorage
-	failure      *failureHandler
+	savedEntries   *raft.MemoryStorage
+	incarnation    clock.Timestamp
+	quotaBytes     int64
+	peerHandler    http.Handler
+	grpcServer     *grpc.Server
+	clients        *handoffListener
+	heartbeats     heartbeatRelay
+	streams        streamTracker
+	peers          *rafthttp.Transport
+	log            *logStorage
+	failure        *failureHandler
+	databaseCloser databaseCloser
 	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
 	firstSnapshotIndex     uint64
 	hasCaughtUp, isStalled atomic.Bool
