@@ -76,10 +76,15 @@ func TestDrainWaitsForAnUnreadableDiskWithTheLastCopies(t *testing.T) {
 				f.ctx = t.Context()
 				volume, blocks := f.createVolume()
 				owners := f.listOwners(volume.Root)
-				for _, owner := range owners {
+				for _, owner := range owners { // All disks fail before repair can copy the blocks from one of them.
 					failingNodes.Store(owner, nil)
-					_, err := f.GetNode(owner).Store.Scrub(f.ctx)
-					require.ErrorIs(t, err, blockstore.ErrUnavailable)
+				}
+				for _, owner := range owners {
+					store := f.GetNode(owner).Store
+					if _, err := store.Scrub(f.ctx); err != nil { // Otherwise repair has found the failure first.
+						require.ErrorIs(t, err, blockstore.ErrUnavailable)
+					}
+					require.Eventually(t, store.HasSkippedData, time.Second, time.Millisecond)
 					f.Members.SetState(owner, membership.Draining)
 				}
 				time.Sleep(outage)
