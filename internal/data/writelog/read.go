@@ -44,6 +44,8 @@ type Reader struct {
 	latencies *peerlatency.Tracker
 	// skipsUnreadable counts logstore.ErrUnreadable as a miss. Only a salvage may, because the error can still pass.
 	skipsUnreadable bool
+	// acceptsParts is false for a recovery, which copies whole batches.
+	acceptsParts bool
 
 	mutex         sync.Mutex
 	outcomes      map[id.Node]readOutcome
@@ -54,7 +56,9 @@ type Reader struct {
 func (c *Client) NewReader(lane transport.Lane) *Reader {
 	method := readMethod
 	method.Lane = lane
-	return c.newReader(method)
+	reader := c.newReader(method)
+	reader.acceptsParts = true
+	return reader
 }
 
 func (c *Client) newReader(method transport.Method) *Reader {
@@ -245,7 +249,7 @@ func (r *segmentRead) fetchBatches(ctx context.Context, mayHold func(id.Node) bo
 	results, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) ([]logstore.Batch, error) {
 		process := r.client.getRegisteredMember(node)
 		for _, segment := range r.segments {
-			batches, err := r.callMember(ctx, node, readRequest{Segment: segment.ID, From: r.from, End: r.end, IsSalvage: r.skipsUnreadable})
+			batches, err := r.callMember(ctx, node, readRequest{Segment: segment.ID, From: r.from, End: r.end, IsSalvage: r.skipsUnreadable, AcceptsParts: r.acceptsParts})
 			if r.skipsUnreadable && errors.Is(err, logstore.ErrUnreadable) {
 				r.hasSkippedCopy.Store(true)
 				continue

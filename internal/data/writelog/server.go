@@ -159,7 +159,11 @@ func (s *Server) handleSeal(ctx context.Context, _ id.Node, request sealRequest)
 
 func (s *Server) handleRead(_ context.Context, _ id.Node, request readRequest) ([]logstore.Batch, error) {
 	loadErr := s.store.CheckLoaded() // The load may end after the miss.
-	batches, err := s.store.ReadBatches(request.Segment, request.From, request.End, readChunkSize)
+	var selectPart logstore.PartSelector
+	if request.AcceptsParts {
+		selectPart = request.selectRecords
+	}
+	batches, err := s.store.ReadParts(request.Segment, request.From, request.End, readChunkSize, selectPart)
 	if len(batches) == 0 && request.IsSalvage {
 		return nil, cmp.Or(loadErr, err)
 	}

@@ -72,6 +72,28 @@ func visitSummaries(joined logstore.Batch, visit func(Summary) error) error {
 	return nil
 }
 
+// selectRecords is the logstore.PartSelector for the records [r.From, r.End). The summary has their descriptors, and so their offsets.
+func (r readRequest) selectRecords(whole logstore.Part, summary string) logstore.Part {
+	first, end := max(r.From, whole.First), min(r.End, whole.GetEnd())
+	if first == whole.First && end == whole.GetEnd() {
+		return whole
+	}
+	part := logstore.Part{Batch: logstore.Batch{First: first, Count: uint32(end - first)}, Start: int(whole.Count) * descriptorSize}
+	size := 0
+	err := visitSummaries(logstore.Batch{First: whole.First, Count: whole.Count, Body: []byte(summary)}, func(record Summary) error {
+		if record.Sequence < first {
+			part.Start += record.PayloadSize
+		} else if record.Sequence < end {
+			part.Body, size = appendDescriptor(part.Body, record.PayloadSize, record.Continued), size+record.PayloadSize
+		}
+		return nil
+	})
+	if part.End = part.Start + size; err != nil {
+		return whole // The reader reports the malformed batch.
+	}
+	return part
+}
+
 // ReadSummaries is ReadRecords for summaries. It reads no disk and transfers no payload.
 func (c *Client) ReadSummaries(ctx context.Context, volume catalog.Volume, from id.Sequence, visit func(Summary) error) error {
 	return c.newReader(summariesMethod).readBatches(ctx, volume, from, GetEnd(volume), func(joined logstore.Batch, next id.Sequence) error {

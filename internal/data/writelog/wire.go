@@ -54,6 +54,8 @@ type (
 		From, End id.Sequence
 		// IsSalvage makes such a member refuse instead of reporting a miss.
 		IsSalvage bool `cbor:",omitempty"`
+		// AcceptsParts lets the member omit the records of a batch that are outside the range.
+		AcceptsParts bool `cbor:",omitempty"`
 	}
 	copyRequest struct {
 		Volume  id.Volume

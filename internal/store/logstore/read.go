@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +21,21 @@ const (
 // It stops at a gap, at the exclusive sequence end, or once it has maxBytes.
 // The result is empty if the store does not hold from.
 func (s *Store) ReadBatches(segmentID id.Segment, from, end id.Sequence, maxBytes int) ([]Batch, error) {
-	return s.reader.readSelection(segmentID, func(source *segment) []location {
+	return s.ReadParts(segmentID, from, end, maxBytes, nil)
+}
+
+// Part is some records of a stored batch. The bytes [Start, End) of the stored body follow Batch.Body.
+type Part struct {
+	Batch
+	Start, End int
+}
+
+// PartSelector chooses the part to read of a batch, from its result of Config.Summarize. whole has no Body.
+type PartSelector func(whole Part, summary string) Part
+
+// ReadParts is ReadBatches, but reads only the sectors of the part that selectPart, if not nil, returns for each batch.
+func (s *Store) ReadParts(segmentID id.Segment, from, end id.Sequence, maxBytes int, selectPart PartSelector) ([]Batch, error) {
+	return s.reader.readSelection(segmentID, selectPart, func(source *segment) []location {
 		return source.selectRun(from, end, maxBytes, func(stored *location) int { return int(stored.size) })
 	})
 }
@@ -56,8 +69,8 @@ type reader struct{ *fileTable }
 // bodyRange is the part of a batch to read. Its file is not reused meanwhile.
 type bodyRange struct {
 	location
-	record     fileRecord
-	start, end int
+	record fileRecord
+	part   Part
 }
 
 // getFileRange returns the bytes that are needed to verify the range.
@@ -66,18 +79,20 @@ func (b *bodyRange) getFileRange() (start, end int) {
 	if b.record.IsLegacy {
 		return offset - legacyHeaderSize, offset + b.getBodySize()
 	}
-	// An empty range still needs a sector.
-	return convertToFileRange(offset+min(b.start, b.end-1), offset+b.end)
+	if b.part.Start == 0 { // A relocation or scrub then covers the header too.
+		return convertToFileRange(offset-entryHeaderSize, offset+b.part.End)
+	}
+	return convertToFileRange(offset+b.part.Start, offset+b.part.End)
 }
 
-// decode returns a copy of the range, from the bytes that getFileRange names.
+// decode returns the body of the part, from the bytes that getFileRange names.
 func (b *bodyRange) decode(data []byte) (body []byte, isValid bool) {
 	if b.record.IsLegacy {
 		decoded, _, isValid := decodeLegacyEntry(data, b.record.Generation)
 		if !isValid || decoded.batch.First != b.first || len(decoded.batch.Body) != b.getBodySize() {
 			return nil, false
 		}
-		return bytes.Clone(decoded.batch.Body[b.start:b.end]), true
+		return slices.Concat(b.part.Body, decoded.batch.Body[b.part.Start:b.part.End]), true
 	}
 	fileStart, _ := b.getFileRange()
 	for offset := 0; offset < len(data); offset += sectorSize {
@@ -85,13 +100,13 @@ func (b *bodyRange) decode(data []byte) (body []byte, isValid bool) {
 			return nil, false
 		}
 	}
-	body = make([]byte, b.end-b.start)
-	readStream(data, int(b.offset)+b.start-convertToStreamOffset(fileStart), body)
+	body = make([]byte, len(b.part.Body)+b.part.End-b.part.Start)
+	readStream(data, int(b.offset)+b.part.Start-convertToStreamOffset(fileStart), body[copy(body, b.part.Body):])
 	return body, true
 }
 
 // readSelection reads the batches that selectLocked chooses from a segment. It returns those before the first unreadable one, or an error if there is none.
-func (r *reader) readSelection(segmentID id.Segment, selectLocked func(*segment) []location) ([]Batch, error) {
+func (r *reader) readSelection(segmentID id.Segment, selectPart PartSelector, selectLocked func(*segment) []location) ([]Batch, error) {
 	r.mutex.Lock()
 	if err := r.checkUsableLocked(); err != nil {
 		r.mutex.Unlock()
@@ -102,7 +117,8 @@ func (r *reader) readSelection(segmentID id.Segment, selectLocked func(*segment)
 	if source != nil {
 		for _, stored := range selectLocked(source) {
 			stored.file.readerCount++
-			ranges = append(ranges, bodyRange{location: stored, record: stored.file.record, end: stored.getBodySize()})
+			whole := Part{Batch: Batch{First: stored.first, Count: uint32(stored.end - stored.first), Continued: stored.isContinued}, End: stored.getBodySize()}
+			ranges = append(ranges, bodyRange{stored, stored.file.record, whole})
 		}
 	}
 	r.workers.Add(1)
@@ -111,8 +127,12 @@ func (r *reader) readSelection(segmentID id.Segment, selectLocked func(*segment)
 	defer r.releaseRanges(ranges)
 	defer r.stalls.TrackOperation(r.config.Directory)()
 
+	for index := 0; index < len(ranges) && selectPart != nil; index++ {
+		ranges[index].part = selectPart(ranges[index].part, ranges[index].summary)
+	}
 	var batches []Batch
 	var window readWindow
+	defer window.releaseMemory()
 	for index := range ranges {
 		stored := &ranges[index]
 		body, err := window.readBody(ranges[index:])
@@ -123,7 +143,8 @@ func (r *reader) readSelection(segmentID id.Segment, selectLocked func(*segment)
 			start, _ := stored.getFileRange()
 			return nil, fmt.Errorf("read %s at offset %d: %w", stored.file.path, start, err)
 		}
-		batches = append(batches, Batch{First: stored.first, Count: uint32(stored.location.end - stored.first), Continued: stored.isContinued, Body: body})
+		stored.part.Body = body
+		batches = append(batches, stored.part.Batch)
 	}
 	return batches, nil
 }
@@ -168,8 +189,15 @@ type readWindow struct {
 	file   *logFile
 	offset int
 	buffer []byte
+	memory fileio.DirectBuffer
 	// hasFailed restricts each further read to one entry, because a bad sector fails all of a read.
 	hasFailed bool
+}
+
+func (w *readWindow) releaseMemory() {
+	if w.memory.Bytes != nil {
+		w.memory.Release()
+	}
 }
 
 // readBody returns the verified bytes of ranges[0]. A disk read also covers the nearby ranges that follow.
@@ -187,11 +215,12 @@ func (w *readWindow) readBody(ranges []bodyRange) ([]byte, error) {
 		}
 		w.file, w.offset = target.file, alignDown(start)
 		size := alignUp(windowEnd) - w.offset
-		if size > cap(w.buffer) {
-			w.buffer = fileio.AllocateAligned(size)
+		if size > len(w.memory.Bytes) {
+			w.releaseMemory()
+			w.memory = fileio.GetDirectBuffer(size)
 		}
-		count, err := w.file.handle.ReadAt(w.buffer[:size], int64(w.offset))
-		if w.buffer = w.buffer[:count]; w.offset+count < end {
+		count, err := w.file.handle.ReadAt(w.memory.Bytes[:size], int64(w.offset))
+		if w.buffer = w.memory.Bytes[:count]; w.offset+count < end {
 			if windowEnd > end {
 				w.hasFailed = true
 				return w.readBody(ranges)

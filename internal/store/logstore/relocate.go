@@ -86,7 +86,7 @@ func (m *maintainer) relocateFile(ctx context.Context, victim *logFile, flow *sc
 
 	for _, source := range segments {
 		for from := id.Sequence(0); ; {
-			batches, err := m.readSelection(source.id, func(g *segment) []location { return g.selectInFile(victim, from) })
+			batches, err := m.readSelection(source.id, nil, func(g *segment) []location { return g.selectInFile(victim, from) })
 			if err != nil {
 				return err
 			}
