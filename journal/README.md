@@ -6,6 +6,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 ## Commits and the write log
 
 - [A log that proves its own end](self-proving-log.md).
+- [The member's side of a commit](commit-lane-member.md).
 - [Log files](log-files.md). **Partly reversed** by [A log that proves its own end](self-proving-log.md).
 - [Segment switch and recovery](log-recovery.md).
 - [Shared members, rounds and hedges](log-rounds.md).

@@ -45,3 +45,15 @@ the outage of every power loss. Writing locally only after a remote reply would 
 Probes return the voter's monotonic clock too. If the offset to most of those has moved with the step, the voters saw none, and it is **local**:
 only this node's own stamps are suspect. Comparing each voter's wall clock with its monotonic clock is wrong, because with two
 wrong clocks a step of one more moves the median. Asking the voters for their steps fails after a rolling restart.
+
+## Measured cost of reads
+
+Median (range) of [the same runs](self-proving-log.md#measurements). The confirmation is the likely cause, but was not timed by itself.
+
+| Figure | 947b04c | f8ad5c4 |
+| --- | --- | --- |
+| Cache hit, p50, µs | 77 (74–80) | 319 (287–351) |
+| Cold read at depth 1, p50, µs | 267 (261–275) | 329 (293–403) |
+| Cold reads/s at depth 32 | 26,550 (26,523–27,458) | 19,276 (15,566–19,538) |
+| CPU per such read, µs | 183 (176–183) | 208 (203–253) |
+| Cold scan, MiB/s | 990 (942–1,039) | 997 (906–1,096) |

@@ -51,3 +51,21 @@ A review found one undetected loss in the first version. A relocation could leav
 one although it lay after the judged end. Such a file is now copied.
 
 A wrong guess: on a full disk, the bulk lane first gave up its file, which wasted most of it. Now the commit lane takes that file over.
+
+## Measurements
+
+Median (range) of three alternating scorecard runs of 10 s, five nodes on one machine with 32 cores. The third pair had up to 1.7% steal time.
+The figures include all changes between the two commits, not only the log.
+
+| Figure | 947b04c | f8ad5c4 |
+| --- | --- | --- |
+| Commit p99 at 1x, ms | 4.48 (4.45–9.21) | 3.09 (2.83–4.00) |
+| Commit p99 at 5x, ms | 7.04 (7.01–8.10) | 5.50 (5.15–6.27) |
+| Commit p99 at 10x, ms | 11.5 (10.8–13.8) | 9.15 (8.83–10.8) |
+| Commit p50 at 10x, ms | 4.64 (4.58–5.89) | 3.06 (3.01–3.39) |
+| CPU per write at 10x, undrained, µs | 409 (390–449) | 443 (433–444) |
+| Commit p99 beside a bulk writer, ms | 9.28 (8.45–9.79) | 6.17 (5.76–6.37) |
+| Write at depth 1, p50, µs | 907 (895–991) | 505 (471–607) |
+| Write at depth 1, p99, µs | 1,791 (1,647–2,207) | 1,239 (1,215–1,735) |
+| Writes/s at depth 128 | 23,869 (22,499–26,923) | 31,997 (25,491–33,010) |
+| 1 MiB writes, MiB/s | 335 (299–358) | 365 (287–375) |

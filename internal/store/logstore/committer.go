@@ -15,6 +15,8 @@ const (
 	maxQueuedGroups = 64
 	maxIdleGroups   = 8
 	// The groups that each lane has in flight.
+	// With 2 or 4 small groups on a shared disk, p50 was 3-7% lower at half of the peak load, and 8-17% higher at the peak.
+	// Measure again with a disk per node, and raise fileio.maxSyncedWrites too. See journal/commit-lane-member.md.
 	maxSmallWriteCount = 1
 	maxBulkWriteCount  = 1
 )
