@@ -10,7 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/store/logstore"
 )
 
-// emptySegmentSweeps is the number of sweeps between catalog reads for a segment with no stored record.
+// emptySegmentSweeps is the number of sweeps between catalog reads for a segment with no stored or damaged record.
 const emptySegmentSweeps = 180
 
 // Run frees the segments for which no writer sends trim or drop requests, until
@@ -26,7 +26,8 @@ func (s *Server) Run(ctx context.Context) error {
 		for _, info := range s.store.ListSegments() {
 			count := previous[info] + 1
 			unchangedSweeps[info] = count
-			if (info.Oldest != 0 && (count > 1 || previous == nil)) || count%emptySegmentSweeps == 0 {
+			needsTrim := info.Oldest != 0 || info.IsDamaged // The cluster is unhealthy until the damaged records are trimmed.
+			if (needsTrim && (count > 1 || previous == nil)) || count%emptySegmentSweeps == 0 {
 				err := s.sweepSegment(ctx, info)
 				if err != nil && ctx.Err() == nil {
 					s.config.Logger.Warn("cannot sweep log segment", "volume", info.Volume, "segment", info.ID, "error", err)

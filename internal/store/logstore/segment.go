@@ -32,6 +32,8 @@ type SegmentInfo struct {
 	Oldest id.Sequence
 	// IsUsed is true once the segment has accepted a batch.
 	IsUsed bool
+	// IsDamaged is true from the discard of a corrupt batch until a trim covers it.
+	IsDamaged bool
 }
 
 // OpenSegment makes a new segment writable. It syncs an empty entry, so that a
@@ -176,7 +178,7 @@ func (s *Store) ListSegments() []SegmentInfo {
 	defer s.mutex.Unlock()
 	infos := make([]SegmentInfo, 0, len(s.index.segments))
 	for _, stored := range s.index.segments {
-		info := SegmentInfo{ID: stored.id, Volume: stored.volume, IsUsed: stored.isUsed}
+		info := SegmentInfo{ID: stored.id, Volume: stored.volume, IsUsed: stored.isUsed, IsDamaged: stored.isDamaged}
 		if len(stored.locations) > 0 {
 			info.Oldest = stored.locations[0].first
 		}
