@@ -18,13 +18,14 @@ const (
 
 type summaryGroup [bucketsPerGroup]Summary
 
-// summaryTable has a summary per bucket, 2 MiB in all. A group is computed
+// summaryTable has a summary per bucket, 2 MiB in all. A group comes from the checkpoint, or is computed
 // from the index at its first use, and from then on updated with every change.
 type summaryTable struct {
 	// loadMutex is held while a group is read, so no caller sees one that is partly loaded.
 	loadMutex sync.Mutex
-	// groups is guarded by engine.stateMutex.
-	groups [groupCount]*summaryGroup
+	// engine.stateMutex guards groups and loadingGroup, the one that is incomplete.
+	groups       [groupCount]*summaryGroup
+	loadingGroup *summaryGroup
 }
 
 // SummarizeEntry returns the summary of one (hash, stamp) pair. Nodes exchange
@@ -59,8 +60,21 @@ func (t *summaryTable) addEntry(entry Entry) {
 }
 
 func (t *summaryTable) subtractEntry(entry Entry) {
-	s := SummarizeEntry(entry)
-	t.addDelta(GetPrefix(entry.Hash), Summary{-s.Count, -s.ContentBytes, -s.HashDigest, -s.StampDigest})
+	t.addDelta(GetPrefix(entry.Hash), SummarizeEntry(entry).negate())
+}
+
+func (s Summary) negate() Summary {
+	return Summary{-s.Count, -s.ContentBytes, -s.HashDigest, -s.StampDigest}
+}
+
+// countBlocks returns zero for a group that is not loaded.
+func (t *summaryTable) countBlocks(groupIndex uint64) (count uint64) {
+	if group := t.groups[groupIndex]; group != nil && group != t.loadingGroup {
+		for i := range group {
+			count += group[i].Count
+		}
+	}
+	return count
 }
 
 // Summarize returns the summary of hashRange. It reads memory for the part of
@@ -119,7 +133,7 @@ func (e *engine) loadSummaryGroup(groupIndex uint64) error {
 		return err
 	}
 	group, scanned := new(summaryGroup), new(summaryGroup)
-	e.summaries.groups[groupIndex] = group
+	e.summaries.groups[groupIndex], e.summaries.loadingGroup = group, group
 	e.stateMutex.Unlock()
 	err = e.consumeCursor(cursor, func(entry indexEntry) bool {
 		if e.isPresent(&entry) {
@@ -128,6 +142,7 @@ func (e *engine) loadSummaryGroup(groupIndex uint64) error {
 		return true
 	})
 	e.stateMutex.Lock()
+	e.summaries.loadingGroup = nil
 	for i := range group {
 		group[i].Add(scanned[i])
 	}
