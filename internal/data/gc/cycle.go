@@ -120,10 +120,7 @@ func (c *cycle) readRoots(ctx context.Context) error {
 	}
 	c.report.OldestBackupTime = findOldestBackupTime(roots.Pins)
 	c.inspectRoots(roots)
-	if err != nil {
-		return err
-	}
-	return c.config.Catalog.AnnounceSweep(ctx)
+	return err
 }
 
 // beginSessions fixes the placement table by which marks are sent and partitions are swept.

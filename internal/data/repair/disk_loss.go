@@ -123,10 +123,10 @@ func (d *diskLosses) watchRecord(ctx context.Context) error {
 
 // recordNodes writes an unchanged set too, so that a resolution in progress fails.
 func (d *diskLosses) recordNodes(ctx context.Context, names ...id.Node) error {
-	return d.addNodes(ctx, lossCertain, names...)
+	return d.addNodes(ctx, false, names...)
 }
 
-func (d *diskLosses) addNodes(ctx context.Context, cause lossCause, names ...id.Node) error {
+func (d *diskLosses) addNodes(ctx context.Context, isSuspicion bool, names ...id.Node) error {
 	var merged []id.Node
 	revision, err := d.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
 		current, _, err := d.records.Read(tx, diskLossKey)
@@ -134,10 +134,7 @@ func (d *diskLosses) addNodes(ctx context.Context, cause lossCause, names ...id.
 			return err
 		}
 		merged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Value, names))))
-		if cause != lossByCrash {
-			err = openBaselines(d.catalog).Remove(tx, baselineKey)
-		}
-		return errors.Join(err, d.updateSuspects(tx, current.Value, names, cause != lossCertain), d.records.Write(tx, diskLossKey, merged))
+		return errors.Join(d.updateSuspects(tx, current.Value, names, isSuspicion), d.records.Write(tx, diskLossKey, merged))
 	})
 	if err != nil {
 		return fmt.Errorf("record the lost copies of nodes %v: %w", names, err)
@@ -194,10 +191,10 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 		return nil
 	}
 	if status.isRepaired && len(record.Value) >= placement.OwnerCount {
-		if certain, err := s.diskLosses.fetchCertainLosses(ctx, record.Value); err != nil {
+		if isOnlySuspected, err := s.diskLosses.isOnlySuspected(ctx, record.Value); err != nil {
 			return err
-		} else if len(certain) < placement.OwnerCount {
-			return s.checkSuspectedLosses(ctx, record, listPartitionsAtRisk(status.table, record.Value, certain))
+		} else if isOnlySuspected {
+			return s.checkSuspectedLosses(ctx, record)
 		}
 	}
 	if !status.isRepaired || len(record.Value) >= placement.OwnerCount {
@@ -240,16 +237,12 @@ func (s *Service) ListAwaitedNodes() []id.Node {
 
 // checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.
 func (s *Service) checkRetainedBlocks(ctx context.Context, options walkOptions) (ScrubReport, error) {
-	return s.runLossCheck(ctx, s.newClusterScrub(options))
-}
-
-func (s *Service) runLossCheck(ctx context.Context, scrub *clusterScrub) (ScrubReport, error) {
 	var publishErr error
 	if publish := s.config.PublishDirectWrites; publish != nil {
 		publishErr = publish(ctx) // A lost index page fails it, and only the walk can report that.
 	}
 	previousDamage := s.damage.Load()
-	report, err := s.finishScrub(ctx, scrub)
+	report, err := s.finishScrub(ctx, s.newClusterScrub(options))
 	if err != nil {
 		return ScrubReport{}, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,14 +52,10 @@ type rootChecker struct {
 	unreachableHolders sync.Map
 }
 
-func (s *Service) checkRoots(ctx context.Context, base block.Hash, roots []block.Hash, imports []id.Move, options walkOptions) rootScrubResult {
+func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []id.Move, options walkOptions) rootScrubResult {
 	c := &rootChecker{Service: s, imports: imports, options: options, visited: map[block.Hash]struct{}{}}
-	table := s.config.Tables.GetTable()
-	hashesPerCheck := min(checkedHashesPerNode*len(table.GetNodes()), maxHashesPerCheck)
+	hashesPerCheck := min(checkedHashesPerNode*len(s.config.Tables.GetTable().GetNodes()), maxHashesPerCheck)
 	visitHash := func(hash block.Hash) {
-		if _, isSelected := slices.BinarySearch(options.Partitions, table.GetPartition(hash)); !isSelected && len(options.Partitions) > 0 {
-			return
-		}
 		if _, isVisited := c.visited[hash]; isVisited {
 			return
 		}
@@ -75,10 +70,9 @@ func (s *Service) checkRoots(ctx context.Context, base block.Hash, roots []block
 	var err error
 	walker := c.config.Index.WithGetOptions(pool.GetOptions{IsBackground: true}).NewWalker(c, visitHash, visitHash)
 	for _, root := range roots {
-		if err = walker.WalkSince(ctx, base, root); err != nil {
+		if err = walker.Walk(ctx, root); err != nil {
 			break
 		}
-		base = block.Hash{} // The walker remembers the previous root.
 	}
 	if unreadable, isUnreadable := errors.AsType[*unreadablePageError](err); isUnreadable {
 		visitHash(unreadable.hash) // The walk may read a page before it visits it.
@@ -97,20 +91,13 @@ func (c *rootChecker) checkBatch(ctx context.Context) {
 	hashes := c.unchecked
 	c.unchecked, c.result.CheckedCount = nil, c.result.CheckedCount+uint64(len(hashes))
 	var copyCounts map[block.Hash]int
-	ownerCount := placement.OwnerCount
-	if c.options.TrustsRepair {
-		ownerCount = 1
+	if retry.UntilSuccess(ctx, func() (err error) {
+		copyCounts, err = c.countCopies(ctx, hashes)
+		return err
+	}) != nil {
+		return // ctx has ended.
 	}
-	// The owners normally suffice, so only the remaining blocks are looked up on all holders.
-	for _, holderCount := range []int{ownerCount, math.MaxInt} {
-		if retry.UntilSuccess(ctx, func() (err error) {
-			copyCounts, err = c.countCopies(ctx, hashes, holderCount)
-			return err
-		}) != nil {
-			return // ctx has ended.
-		}
-		hashes = slices.DeleteFunc(hashes, func(hash block.Hash) bool { return copyCounts[hash] >= min(holderCount, placement.OwnerCount) })
-	}
+	hashes = slices.DeleteFunc(hashes, func(hash block.Hash) bool { return copyCounts[hash] >= placement.OwnerCount })
 	for batch := range slices.Chunk(hashes, hashesPerRepair) {
 		if err := c.repairBlocks(ctx, batch, copyCounts); err != nil {
 			c.result.Failure = "blocks with fewer than three copies were not repaired: " + err.Error()
@@ -118,13 +105,12 @@ func (c *rootChecker) checkBatch(ctx context.Context) {
 	}
 }
 
-// countCopies asks those of the first holderCount holders that are up. A handoff can make a count too low,
+// countCopies asks the holders that are up. A handoff can make a count too low,
 // which costs only a needless put.
-func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash, holderCount int) (map[block.Hash]int, error) {
+func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash) (map[block.Hash]int, error) {
 	current, hashesByHolder := c.backlog.getView(), map[id.Node][]block.Hash{}
 	for _, hash := range hashes {
-		holders := current.table.GetHolders(current.table.GetPartition(hash))
-		for _, index := range holders[:min(len(holders), holderCount)] {
+		for _, index := range current.table.GetHolders(current.table.GetPartition(hash)) {
 			if node := current.nodes[index]; node.isUp && !c.isUnreachable(node) {
 				hashesByHolder[node.name] = append(hashesByHolder[node.name], hash)
 			}
@@ -162,7 +148,6 @@ func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Ha
 	if err := s.throttle.waitForBytes(ctx, s.throttle.scrubFlow, uint64(len(hashes))*scrubLookupCost); err != nil {
 		return nil, err
 	}
-	s.lookupCount.Add(uint64(len(hashes)))
 	// A store that is unavailable has no copy that counts. Only a get can prove a loss.
 	return slices.DeleteFunc(hashes, func(hash block.Hash) bool {
 		_, err := s.config.Store.GetEntry(hash)
@@ -233,7 +218,7 @@ func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, del
 	case !isUnknown:
 		return retry.Permanent(err)
 	case len(unknown.SilentHolders) > 0:
-		_, _ = c.countCopies(ctx, []block.Hash{hash}, math.MaxInt) // It updates unreachableHolders.
+		_, _ = c.countCopies(ctx, []block.Hash{hash}) // It updates unreachableHolders.
 		if !slices.ContainsFunc(holders, c.isUnreachable) {
 			return err
 		}

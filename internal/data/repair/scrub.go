@@ -62,9 +62,7 @@ type damageRecord struct {
 // clusterScrub coordinates one ScrubCluster.
 type clusterScrub struct {
 	*Service
-	options walkOptions
-	// baseline, if set, has the roots that need no check.
-	baseline *baseline
+	options  walkOptions
 	walkSlot scheduling.StaggerSlot
 	// timedOutVolumes has each id.Volume whose source has timed out, so that its other roots do not wait again.
 	timedOutVolumes sync.Map
@@ -104,13 +102,10 @@ func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubRe
 	if err := scrub.scrubRoots(ctx, rootsPerNode*len(table.GetNodes())); err != nil {
 		return ScrubReport{}, fmt.Errorf("scrub: %w", err)
 	}
-	if err := scrub.confirmScope(ctx); err != nil {
-		return ScrubReport{}, err
-	}
 	scrub.report.LostBlockCount = uint64(len(scrub.lost))
 	record := damageRecord{LostBlockCount: len(scrub.lost)}
 	record.AwaitsSource = s.getDamage().AwaitsSource && (!scrub.options.PullsData || scrub.report.isInconclusive())
-	if scrub.report.isInconclusive() || scrub.isScoped() { // An earlier loss is not disproved.
+	if scrub.report.isInconclusive() { // An earlier loss is not disproved.
 		record.LostBlockCount = max(record.LostBlockCount, s.getDamage().LostBlockCount)
 	}
 	if _, err := s.config.Catalog.Transact(ctx, s.openDamageCollection().PutRecord(damageKey, record)); err != nil {
@@ -163,7 +158,7 @@ func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
 	if err != nil {
 		return err
 	}
-	groups, references := groupIntoSeries(c.baseline.selectChanges(listRootReferences(roots)))
+	groups, references := groupIntoSeries(listRootReferences(roots))
 	isIntact := make([]bool, len(groups))
 	err = runConcurrently(ctx, len(groups), concurrency, func(ctx context.Context, index int) (err error) {
 		isIntact[index], err = c.scrubSeries(ctx, uint64(index), groups[index])

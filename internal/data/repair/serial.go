@@ -42,11 +42,7 @@ func (s *Service) maintainSerial(ctx context.Context) error {
 	s.diskLosses.hadCurrentSerial.Store(storeSerial >= recorded.Value)
 	isOutdated := storeSerial < recorded.Value || recorded.Value > 0 && s.backlog.isStoreEmpty
 	if isOutdated || s.config.Store.WasLeftOpen() {
-		cause := lossByCrash
-		if isOutdated {
-			cause = lossCertain
-		}
-		if err := s.diskLosses.addNodes(ctx, cause, s.self); err != nil {
+		if err := s.diskLosses.addNodes(ctx, !isOutdated, s.self); err != nil {
 			return err
 		}
 	}

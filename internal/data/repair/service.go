@@ -21,7 +21,7 @@
 //     a comparison that started after that event has completed. A full owner completes it
 //     once three other holders have confirmed each block that it lacks.
 //   - After three nodes have lost disks or copies before a repair was complete, the pool is
-//     unhealthy until a walk has found every retained block that they can have lost.
+//     unhealthy until a walk of all roots has found every retained block.
 //   - After the upgrade from release 0.1.0, the pool is unhealthy until every node has passed
 //     all its copies to their owners, and such a walk has ended. Handoff keeps them meanwhile.
 package repair
@@ -78,8 +78,6 @@ type Config struct {
 	Scheduler      *scheduling.Scheduler
 	// ScrubInterval is the mean time between background scrubs of this node's disks.
 	ScrubInterval time.Duration
-	// BaselineBlockCount is the size of the resolver's store from which it keeps a baseline.
-	BaselineBlockCount uint64
 	// OpenReader returns the reader of a root whose pages may be in another cluster.
 	OpenReader func(imports []id.Move) pool.Reader
 	// ListAbsentAtSources returns the hashes that no source of imports has. Only roots with imports need it and OpenReader.
@@ -126,14 +124,13 @@ type Service struct {
 	// lossTokens maps each id.Node to its last compareRequest.LossToken.
 	lossTokens sync.Map
 
-	copiedBlockCount, copiedBytes, droppedBlockCount, lookupCount atomic.Uint64
+	copiedBlockCount, copiedBytes, droppedBlockCount atomic.Uint64
 }
 
 // NewService registers the repair methods on config.Endpoint.
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
-	config.BaselineBlockCount = cmp.Or(config.BaselineBlockCount, DefaultBaselineBlockCount)
 	isStoreEmpty := config.Store.GetUsage().BlockCount == 0
 	s := &Service{
 		config:    config,
@@ -154,8 +151,6 @@ func NewService(config Config) *Service {
 	config.Client.SetUnlistedSource(s.ListAwaitedNodes)
 	config.Server.ObserveSparePuts(s.backlog.addSparePuts)
 	transport.HandleTyped(config.Endpoint, compareMethod, s.handleCompare)
-	transport.HandleTyped(config.Endpoint, catchUpMethod, s.handleCatchUp)
-	transport.HandleTyped(config.Endpoint, raiseSerialMethod, s.handleRaiseSerial)
 	transport.HandleTyped(config.Endpoint, offerMethod, s.handleOffer)
 	transport.HandleTyped(config.Endpoint, delegateMethod, s.handleDelegate)
 	transport.HandleTyped(config.Endpoint, reportMethod, s.handleReport)
@@ -174,7 +169,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
-		s.diskLosses.watchRecord, s.resolveDiskLosses, s.maintainSerial, s.maintainBaseline,
+		s.diskLosses.watchRecord, s.resolveDiskLosses, s.maintainSerial,
 		s.watchRecount, s.driveRecount, s.notifySuccessors, s.queryStaleClients,
 	} {
 		group.Go(func() error { return run(groupContext) })

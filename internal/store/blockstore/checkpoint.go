@@ -11,7 +11,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/store/hashindex"
 )
 
@@ -34,9 +33,6 @@ type checkpointMetadata struct {
 	MinimumStamp, HighestStamp id.Generation
 	DiskCount                  int
 	Packs                      []indexedPack
-
-	// summaries follows the CBOR item. See appendSummaries.
-	summaries []byte
 }
 
 // indexedPack is the stored form of a pack's identity and packState.
@@ -55,8 +51,7 @@ func parseCheckpointMetadata(data []byte) (metadata checkpointMetadata, err erro
 	if err != nil {
 		return metadata, err
 	}
-	rest, err := decoder.UnmarshalFirst(data, &metadata)
-	if metadata.summaries = rest; err != nil {
+	if err := decoder.Unmarshal(data, &metadata); err != nil {
 		return metadata, fmt.Errorf("%w: checkpoint metadata: %w", hashindex.ErrCorrupt, err)
 	}
 	return metadata, nil
@@ -156,7 +151,6 @@ func (e *engine) writeFinalCheckpoint() error {
 }
 
 func (e *engine) freezeIndex() error {
-	mayHaveSummaries := e.config.GetClusterVersion() >= version.Cluster3 // It may wait for a disk, so it precedes the locks.
 	e.checkpointBarrier.Lock()
 	defer e.checkpointBarrier.Unlock()
 	e.stateMutex.Lock()
@@ -168,7 +162,6 @@ func (e *engine) freezeIndex() error {
 		metadata.Number = e.checkpointNumber
 	}
 	e.packsMutex.RLock()
-	defer e.packsMutex.RUnlock()
 	for _, p := range e.packs {
 		if e.isReplayed && e.skippedSectors[p] == 0 {
 			p.state.indexedSize = max(p.state.indexedSize, p.size.Load())
@@ -178,15 +171,12 @@ func (e *engine) freezeIndex() error {
 			BlockCount: p.state.live.BlockCount, ContentBytes: p.state.live.ContentBytes, StoredBytes: p.state.live.StoredBytes,
 		})
 	}
+	e.packsMutex.RUnlock()
 	data, err := cbor.Marshal(metadata)
-	if err != nil {
-		return err
+	if err == nil {
+		e.index.Freeze(data)
 	}
-	if mayHaveSummaries {
-		data = e.appendSummaries(data)
-	}
-	e.index.Freeze(data)
-	return nil
+	return err
 }
 
 // writeLabeledCheckpoint also records the checkpoint in the disk labels, so that

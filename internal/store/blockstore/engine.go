@@ -61,7 +61,6 @@ type engine struct {
 	// stateMutex makes an index update atomic with the pack states and summaries derived from it.
 	stateMutex       sync.Mutex
 	summaries        summaryTable
-	recent           recentChanges
 	checkpointNumber uint64
 
 	packsMutex sync.RWMutex
@@ -218,9 +217,6 @@ func (e *engine) applyChanges(changes []indexChange) {
 		}
 		if e.isPresent(after) {
 			e.summaries.addEntry(after.Entry)
-			if !e.isPresent(before) || before.Stamp != after.Stamp {
-				e.recordChange(after.Hash)
-			}
 		}
 		encoded[i] = changes[i].encode()
 	}

@@ -46,11 +46,6 @@ func (e *engine) recoverState(discardIndex bool) error {
 	}
 	// A removed or emptied disk may have had packs that are newer than the checkpoint.
 	e.recoveredWithLoss = e.recoveredWithLoss || len(found.labels) < metadata.DiskCount
-	if e.minimumStamp = metadata.MinimumStamp; len(e.truncatedSizes) == 0 {
-		if err := e.loadSummaries(metadata.summaries); err != nil {
-			return err
-		}
-	}
 	for _, p := range e.listPacks() {
 		if err := e.replayPack(p); err != nil {
 			return err
@@ -104,12 +99,9 @@ func (e *engine) repairLabels(found map[*disk]fileHeader) {
 func (e *engine) restoreStamps(metadata checkpointMetadata) {
 	label := e.label.Load()
 	label.merge(fileHeader{highestStamp: metadata.HighestStamp})
-	e.checkpointNumber = max(metadata.Number, label.checkpointNumber)
+	e.checkpointNumber, e.minimumStamp = max(metadata.Number, label.checkpointNumber), metadata.MinimumStamp
 	if (e.isIndexOutdated(metadata) || e.recoveredWithLoss) && !defect.IsEnabled(defect.RebuildLowersStamps) {
 		e.minimumStamp = max(e.minimumStamp, label.highestStamp)
-	}
-	if e.minimumStamp != metadata.MinimumStamp { // The summaries cover the stamps.
-		clear(e.summaries.groups[:])
 	}
 }
 
@@ -339,7 +331,7 @@ func (e *engine) replayRecords(records []scannedRecord) error {
 			}
 		}
 		e.label.Load().merge(fileHeader{highestStamp: r.stamp})
-		if after.Stamp = max(before.Stamp, r.stamp, e.minimumStamp); after.exists() && after != before {
+		if after.Stamp = max(before.Stamp, r.stamp); after.exists() && after != before {
 			latest[r.hash] = after
 			changes = append(changes, indexChange{before, after})
 		}

@@ -18,14 +18,13 @@ const (
 
 type summaryGroup [bucketsPerGroup]Summary
 
-// summaryTable has a summary per bucket, 2 MiB in all. A group comes from the checkpoint, or is computed
+// summaryTable has a summary per bucket, 2 MiB in all. A group is computed
 // from the index at its first use, and from then on updated with every change.
 type summaryTable struct {
 	// loadMutex is held while a group is read, so no caller sees one that is partly loaded.
 	loadMutex sync.Mutex
-	// engine.stateMutex guards groups and loadingGroup, the one that is incomplete.
-	groups       [groupCount]*summaryGroup
-	loadingGroup *summaryGroup
+	// groups is guarded by engine.stateMutex.
+	groups [groupCount]*summaryGroup
 }
 
 // SummarizeEntry returns the summary of one (hash, stamp) pair. Nodes exchange
@@ -60,21 +59,8 @@ func (t *summaryTable) addEntry(entry Entry) {
 }
 
 func (t *summaryTable) subtractEntry(entry Entry) {
-	t.addDelta(GetPrefix(entry.Hash), SummarizeEntry(entry).negate())
-}
-
-func (s Summary) negate() Summary {
-	return Summary{-s.Count, -s.ContentBytes, -s.HashDigest, -s.StampDigest}
-}
-
-// countBlocks returns zero for a group that is not loaded.
-func (t *summaryTable) countBlocks(groupIndex uint64) (count uint64) {
-	if group := t.groups[groupIndex]; group != nil && group != t.loadingGroup {
-		for i := range group {
-			count += group[i].Count
-		}
-	}
-	return count
+	s := SummarizeEntry(entry)
+	t.addDelta(GetPrefix(entry.Hash), Summary{-s.Count, -s.ContentBytes, -s.HashDigest, -s.StampDigest})
 }
 
 // Summarize returns the summary of hashRange. It reads memory for the part of
@@ -133,7 +119,7 @@ func (e *engine) loadSummaryGroup(groupIndex uint64) error {
 		return err
 	}
 	group, scanned := new(summaryGroup), new(summaryGroup)
-	e.summaries.groups[groupIndex], e.summaries.loadingGroup = group, group
+	e.summaries.groups[groupIndex] = group
 	e.stateMutex.Unlock()
 	err = e.consumeCursor(cursor, func(entry indexEntry) bool {
 		if e.isPresent(&entry) {
@@ -142,7 +128,6 @@ func (e *engine) loadSummaryGroup(groupIndex uint64) error {
 		return true
 	})
 	e.stateMutex.Lock()
-	e.summaries.loadingGroup = nil
 	for i := range group {
 		group[i].Add(scanned[i])
 	}
