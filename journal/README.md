@@ -6,7 +6,6 @@ One entry per design decision: the problem, each option with its numbers, and th
 ## Commits and the write log
 
 - [A log that proves its own end](self-proving-log.md).
-- [The member's side of a commit](commit-lane-member.md).
 - [Log files](log-files.md). **Partly reversed** by [A log that proves its own end](self-proving-log.md).
 - [Segment switch and recovery](log-recovery.md).
 - [Shared members, rounds and hedges](log-rounds.md).
@@ -18,6 +17,8 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Deep queues after the event loop and the ring](deep-queues.md).
 - [Write latency: roofline and tuning trials](write-latency.md).
 - [The roofline of a write](write-roofline.md).
+- [System calls of a commit](commit-system-calls.md).
+- [The member's side of a commit](commit-lane-member.md).
 
 ## Threads, transport and scheduling
 
@@ -49,7 +50,6 @@ One entry per design decision: the problem, each option with its numbers, and th
 
 - [Cluster time](cluster-time.md).
 - [No answer depends on one machine's clock](paused-machines.md).
-- [System calls of a commit](commit-system-calls.md).
 - [Retention and stamps when cluster time steps](retention-clock.md).
 - [Instants whose writes may be missing](lost-instants.md).
 - [How the time index merges its runs](index-merge-policy.md).
