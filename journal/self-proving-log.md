@@ -69,3 +69,14 @@ The figures include all changes between the two commits, not only the log.
 | Write at depth 1, p99, µs | 1,791 (1,647–2,207) | 1,239 (1,215–1,735) |
 | Writes/s at depth 128 | 23,869 (22,499–26,923) | 31,997 (25,491–33,010) |
 | 1 MiB writes, MiB/s | 335 (299–358) | 365 (287–375) |
+
+## Runs of 60 s
+
+`cd80e38` against `947b04c` at 5x, alternating on a quiet machine, without a drain:
+
+| Commit latency, ms | `947b04c` | `cd80e38` |
+| --- | --- | --- |
+| p50 | 3.23, 3.13, 3.39 | 1.85, 1.90, 2.01 |
+| p99 | 7.93, 7.33, 7.84 | 22.1, 5.47, 6.94 |
+
+The p99 gains less than in runs of 10 s, and the first run is much worse. Its cause is unknown, and its timeline was not kept. The filler of a growing log is an untested suspect.

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -208,4 +209,30 @@ func TestExpiredWritesOfARefusedLogAreFreedAfterItsPublish(t *testing.T) {
 	for _, seed := range []int{0, 2, 3, 5} {
 		f.requireFirstBlock("db", volume.Instant{Time: instants[seed]}, seed)
 	}
+}
+
+func TestCollectionDuringThePublishOfARefusedLogRevivesNoExpiredWrite(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target := f.createStableDisk("db")
+	f.interceptPuts(generateBlock(0), func(context.Context, pool.PutOptions) error { return pool.ErrFull })
+	instants := target.writeVersions(3)
+	require.NoError(t, f.tryExpire("db", instants[0], instants[2]))
+
+	// The publish takes one transaction for the expired range, and one for the rest.
+	var hasStarted atomic.Bool
+	collected, volumeID := make(chan error, 1), f.getRecord("db").ID
+	for _, node := range f.Nodes {
+		node.CatalogStore.SetBeforeCommit(func(context.Context, []catalog.Write) {
+			record, err := f.Catalog.GetVolume(f.ctx, volumeID)
+			if err == nil && record.PublishedSequence == 3 && hasStarted.CompareAndSwap(false, true) {
+				collected <- f.CollectGarbage(f.ctx)
+			}
+		})
+	}
+	f.Pool.SetHooks(pooltest.Hooks{})
+	f.waitUntil("the log is published", func() bool { return f.getRecord("db").PublishedSequence == 3 })
+	f.publishVolume("db")
+	require.NoError(t, f.waitForResult(collected))
+	require.False(t, f.hasBlock(generateBlock(1)))
+	f.requireFirstBlock("db", volume.Instant{Time: instants[2]}, 2)
 }

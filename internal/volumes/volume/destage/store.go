@@ -73,7 +73,7 @@ func (s *Service) getPartBytes() int64 {
 	return s.config.LoadBytes / max(s.storeCount.Load(), minLoadShareCount)
 }
 
-// storeBatches stores those of consecutive batches whose generation is below minGeneration.
+// storeBatches stores those of consecutive batches that are unpublished, and whose generation is below minGeneration.
 func (p *Publisher) storeBatches(ctx context.Context, batches []*StoredBatch, minGeneration id.Generation, flow *scheduling.Flow, options pool.GetOptions) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(StoreConcurrency)
@@ -81,7 +81,9 @@ func (p *Publisher) storeBatches(ctx context.Context, batches []*StoredBatch, mi
 	for _, target := range batches {
 		base := image
 		image.Batches = append(image.Batches, target.batch)
-		if target.generation >= minGeneration {
+		// A put of a published batch would bring back the expired blocks that a collection has just deleted.
+		isPublished := len(target.entries) > 0 && target.entries[len(target.entries)-1].Sequence <= p.volume.PublishedSequence
+		if isPublished || target.generation >= minGeneration {
 			continue
 		}
 		group.Go(func() error {
