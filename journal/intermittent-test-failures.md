@@ -68,3 +68,9 @@ It now prints the end of each. Daemons and CSI drivers keep their whole logs too
 With a warm build cache on two cores, the packages outside `test/` took 373 s, of which `internal/cluster/voter` ran for 213 s.
 `-short` skips the tests that start a cluster or SPIN, in the few functions that start them, and `./...` takes 176 s.
 Compiling and linking all tests without a cache takes 12.5 CPU minutes. CI has no step for `-short`, because the full run includes its tests.
+
+## A status that was read before the replay
+
+`TestRestoreOfTheFirstReleaseReportsAnArrivalAndKeepsTheOlderCopy` took the rename of one volume for the end of the replay, and once found no warning about the other.
+A selection of owners that overlaps `cluster pair` already asks the new peer and renames; the replay with that peer follows. With a delay of 3 s before the selection, the test failed 4 of 4 runs.
+It now waits for the same warning, and passed 4 of 4 with that delay.

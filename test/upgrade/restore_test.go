@@ -2,7 +2,8 @@ package upgrade
 
 import (
 	"path/filepath"
-	"strings"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,7 +65,11 @@ func TestRestoreOfTheFirstReleaseReportsAnArrivalAndKeepsTheOlderCopy(t *testing
 	f := startFirstRelease(t, "--clusters", "a,b")
 	backedUp, _, whileAway := f.restoreAfterMoves(t)
 	f.waitUntilRenamed(t, "departed")
-	require.Regexp(t, `could not recover 1 volumes .* including \["returned"\]`, strings.Join(f.waitForStatus(t, clusterStatus.isSettled).Warnings, "\n"))
+	// A selection of owners that overlaps the pairing renames the volume before the replay with that peer reports the arrival.
+	report := regexp.MustCompile(`could not recover 1 volumes .* including \["returned"\]`)
+	f.waitForStatus(t, func(status clusterStatus) bool {
+		return status.isSettled() && slices.ContainsFunc(status.Warnings, report.MatchString)
+	})
 	f.current.Run(t, "cluster", "claim", "--all")
 	f.current.RequireFailure(t, 1, "volume", "attach", "departed")
 	f.current.AttachVolume(t, "returned").RequireContent(t, 0, backedUp)
