@@ -23,7 +23,7 @@ const (
 // appender group-commits records to one active pack. It has no goroutine: the
 // caller that holds turn writes and syncs the queued requests of all callers.
 type appender struct {
-	engine *engine
+	set *appenderSet
 	// diskIndex selects the disk that gets the packs, unless it is full or failing.
 	diskIndex int
 	// pendingBytes is the size of the requests that have not completed.
@@ -79,7 +79,7 @@ func (a *appender) appendRecords(request *appendRequest) ([]location, error) {
 func (a *appender) dequeueGroup() (group []*appendRequest, size uint64) {
 	a.queueMutex.Lock()
 	defer a.queueMutex.Unlock()
-	limit := min(maxGroupSize, a.engine.limits.packBytes)
+	limit := min(maxGroupSize, a.set.space.limits.packBytes)
 	for _, request := range a.queue {
 		if size >= limit || request.access != a.queue[0].access {
 			break
@@ -98,7 +98,7 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 		}
 	}
 	var err error
-	for range len(a.engine.disks) + 1 {
+	for range len(a.set.disks.readable) + 1 {
 		var target *disk
 		target, err = a.selectDisk(size, group[0].access.keepFreeBytes)
 		if err != nil && len(group) > 1 && size > sparePackBytes/8 { // A large group would leave much of a spare pack unused.
@@ -116,10 +116,10 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 		start := time.Now()
 		if err = a.writeGroup(target, group, size); err == nil {
 			target.recordWriteResult(nil)
-			a.engine.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+			a.set.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 			break
 		}
-		err = a.engine.recordWriteFailure(target, err)
+		err = a.set.disks.recordWriteFailure(target, err)
 		a.sealPack()
 	}
 	for _, request := range group {
@@ -130,40 +130,40 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 
 // selectDisk returns the disk for the next size bytes, and seals the active pack if they do not belong in it.
 func (a *appender) selectDisk(size, keepFreeBytes uint64) (*disk, error) {
-	e := a.engine
-	if p := a.active; p != nil && e.hasSpace(p.disk, size, keepFreeBytes) {
-		if e.holdsLastReserve(p) { // The records bring their own space.
+	set := a.set
+	if p := a.active; p != nil && set.space.hasSpace(p.disk, size, keepFreeBytes) {
+		if set.reserves.holdsLastReserve(p) { // The records bring their own space.
 			if err := p.extendAllocation(size); err != nil {
-				return nil, e.recordWriteFailure(p.disk, err)
+				return nil, set.disks.recordWriteFailure(p.disk, err)
 			}
 			return p.disk, nil
 		}
-		if uint64(p.size.Load()) < e.getPackLimit() {
+		if uint64(p.size.Load()) < set.space.getPackLimit() {
 			return p.disk, nil
 		}
 	}
-	for _, d := range e.rankDisks(a.diskIndex) {
+	for _, d := range set.disks.rankDisks(a.diskIndex) {
 		d.probeSpaceRefusal()
-		if e.hasSpace(d, size, keepFreeBytes) {
+		if set.space.hasSpace(d, size, keepFreeBytes) {
 			a.sealPack()
 			return d, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: %d bytes requested, %d bytes available, %d bytes reserved",
-		ErrFull, size, e.getAvailableBytes(keepFreeBytes), keepFreeBytes)
+		ErrFull, size, set.space.getAvailableBytes(keepFreeBytes), keepFreeBytes)
 }
 
 func (a *appender) createPack(target *disk) error {
-	p := &pack{id: packID(a.engine.appenders.lastPackID.Add(1)), salt: rand.Uint32(), disk: target}
+	p := &pack{id: packID(a.set.lastPackID.Add(1)), salt: rand.Uint32(), disk: target}
 	var err error
 	if p.file, err = a.createPackFile(p); err != nil {
 		return err
 	}
 	fileio.DisableReadahead(p.file)
-	a.engine.addPack(p)
-	a.active, a.writer = p, newPackWriter(a.engine, p)
+	a.set.packs.addPack(p)
+	a.active, a.writer = p, newPackWriter(a.set, p)
 	a.newestPackID.Store(uint32(p.id))
-	notify.Send(a.engine.reserveSignal)
+	notify.Send(a.set.reserves.resizeSignal)
 	return fileio.SyncDirectory(target.fs, target.directory)
 }
 
@@ -186,34 +186,7 @@ func (a *appender) writeGroup(target *disk, group []*appendRequest, size uint64)
 	}
 	if err != nil && a.active != nil {
 		// Otherwise every retry on a failing disk would leave a file and a descriptor.
-		err = errors.Join(err, a.engine.removePackFile(a.active))
-	}
-	return err
-}
-
-// recordWriteFailure returns the error to report for a failed write to d.
-func (e *engine) recordWriteFailure(d *disk, err error) error {
-	if isOutOfSpace(err) {
-		d.recordSpaceRefusal(err)
-		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	if d.getWriteFailureTime().IsZero() {
-		e.config.Logger.Error("write to disk failed", "directory", d.directory, "error", err)
-	}
-	d.recordWriteResult(err)
-	notify.Send(e.hasWriteFailure)
-	if probeError := e.probeDisk(d); probeError != nil {
-		return probeError
-	}
-	return fmt.Errorf("write to %s: %w", d.directory, err)
-}
-
-// probeDisk distinguishes a failed disk, which stops the engine, from one failed operation.
-func (e *engine) probeDisk(d *disk) error {
-	_, err := d.readLabel()
-	if err != nil && isDiskFault(err) {
-		e.fail(d.markUnreadable(err))
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		err = errors.Join(err, a.set.packs.removePackFile(a.active))
 	}
 	return err
 }

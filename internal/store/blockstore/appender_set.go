@@ -8,18 +8,23 @@ import (
 
 // appenderSet has an appender per disk, so that concurrent puts use all disks.
 type appenderSet struct {
+	*lifecycle
+	disks    *diskSet
+	packs    *packSet
+	space    *spaceMeter
+	reserves *reserveKeeper
+
 	appenders                []*appender
 	lastPackID, requestCount atomic.Uint32
 }
 
-func newAppenderSet(e *engine, lastPackID packID) *appenderSet {
-	set := &appenderSet{}
-	set.lastPackID.Store(uint32(lastPackID))
-	set.requestCount.Store(uint32(lastPackID)) // The rotation does not begin at the first disk after every restart.
-	for i := range e.disks {
-		set.appenders = append(set.appenders, &appender{engine: e, diskIndex: i, turn: make(chan struct{}, 1)})
+// createAppenders is part of the recovery.
+func (s *appenderSet) createAppenders(lastPackID packID) {
+	s.lastPackID.Store(uint32(lastPackID))
+	s.requestCount.Store(uint32(lastPackID)) // The rotation does not begin at the first disk after every restart.
+	for i := range s.disks.readable {
+		s.appenders = append(s.appenders, &appender{set: s, diskIndex: i, turn: make(chan struct{}, 1)})
 	}
-	return set
 }
 
 // appendRecords passes request to the least loaded appender that need not seal its pack for it. Ties rotate.
@@ -46,7 +51,7 @@ func (s *appenderSet) sealPacks(packs []*pack) []*pack {
 		a.turn <- struct{}{}
 		switch index := slices.Index(packs, a.active); {
 		case index < 0:
-		case a.engine.holdsLastReserve(a.active):
+		case a.set.reserves.holdsLastReserve(a.active):
 			packs = slices.Delete(packs, index, index+1)
 		default:
 			a.sealPack()

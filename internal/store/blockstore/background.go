@@ -48,11 +48,25 @@ func (s *Store) runTaskWithFloor(ctx context.Context, getFloor func() float64, r
 	return run(e, e.newBackgroundTask(ctx, getFloor))
 }
 
-func (e *engine) newBackgroundTask(ctx context.Context, getFloor func() float64) *backgroundTask {
-	flow := e.config.Scheduler.NewFlow(scheduling.ClassMaintenance)
+func (l *lifecycle) newBackgroundTask(ctx context.Context, getFloor func() float64) *backgroundTask {
+	flow := l.config.Scheduler.NewFlow(scheduling.ClassMaintenance)
 	task := flow.StartTask(ctx)
 	return &backgroundTask{ctx: ctx, yield: func() error {
 		flow.SetFloor(getFloor())
 		return task.Yield()
 	}}
+}
+
+// runOnSignal runs a background task after each signal, until the engine stops.
+func (l *lifecycle) runOnSignal(signal <-chan struct{}, name string, run func(*backgroundTask) error) {
+	for {
+		select {
+		case <-l.lifetime.Done():
+			return
+		case <-signal:
+		}
+		if err := run(l.newBackgroundTask(l.lifetime, getRequiredWorkFloor)); err != nil && l.lifetime.Err() == nil {
+			l.config.Logger.Warn("background task failed", "task", name, "error", err)
+		}
+	}
 }

@@ -3,9 +3,9 @@ package blockstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -24,6 +24,24 @@ const (
 	// maxPacedRunCount is the number of index runs above which merges no longer yield to gets and puts.
 	maxPacedRunCount = 24
 )
+
+// checkpointer makes the index durable and merges its runs.
+type checkpointer struct {
+	*lifecycle
+	disks *diskSet
+	packs *packSet
+	space *spaceMeter
+	index *blockIndex
+
+	// barrier is held shared from the append of records until the index has them.
+	barrier notify.RWMutex
+	// number is that of the last checkpoint. It is guarded by blockIndex.stateMutex.
+	number uint64
+	// isReplayed is set when the index has all records and its minimumStamp is final.
+	isReplayed, recoveredWithLoss bool
+	recoveryLossOnce              sync.Once
+	mergeSignal                   chan struct{}
+}
 
 // checkpointMetadata is stored atomically with the entries of the index.
 type checkpointMetadata struct {
@@ -57,71 +75,53 @@ func parseCheckpointMetadata(data []byte) (metadata checkpointMetadata, err erro
 	return metadata, nil
 }
 
-// runOnSignal runs a background task after each signal, until the engine stops.
-func (e *engine) runOnSignal(signal <-chan struct{}, name string, run func(*backgroundTask) error) {
-	for {
-		select {
-		case <-e.lifetime.Done():
-			return
-		case <-signal:
-		}
-		if err := run(e.newBackgroundTask(e.lifetime, getRequiredWorkFloor)); err != nil && e.lifetime.Err() == nil {
-			e.config.Logger.Warn("background task failed", "task", name, "error", err)
-		}
-	}
-}
-
-func (e *engine) isCheckpointDue() bool {
-	return e.replayBytes.Load() >= checkpointBytes || e.index.CountUnflushed() >= e.config.CheckpointChangeCount
-}
-
-func (e *engine) writeCheckpointIfDue(task *backgroundTask) error {
-	if !e.isCheckpointDue() {
+func (c *checkpointer) writeCheckpointIfDue(task *backgroundTask) error {
+	if !c.index.isCheckpointDue() {
 		return nil
 	}
-	return e.writeThrottledCheckpoint(func() error {
-		if e.index.CountUnflushed() >= maxUnflushedCheckpoints/2*e.config.CheckpointChangeCount {
-			return e.lifetime.Err()
+	return c.writeThrottledCheckpoint(func() error {
+		if c.index.table.CountUnflushed() >= maxUnflushedCheckpoints/2*c.config.CheckpointChangeCount {
+			return c.lifetime.Err()
 		}
 		return task.yield()
 	})
 }
 
-// limitUnflushedChanges must not be called with checkpointBarrier held.
-func (e *engine) limitUnflushedChanges() error {
-	if e.index.CountUnflushed() < maxUnflushedCheckpoints*e.config.CheckpointChangeCount {
+// limitUnflushedChanges must not be called with barrier held.
+func (c *checkpointer) limitUnflushedChanges() error {
+	if c.index.table.CountUnflushed() < maxUnflushedCheckpoints*c.config.CheckpointChangeCount {
 		return nil
 	}
-	return e.writeThrottledCheckpoint(e.lifetime.Err)
+	return c.writeThrottledCheckpoint(c.lifetime.Err)
 }
 
 // writeThrottledCheckpoint takes longer when merges are behind, or do not run yet, as in a rebuild.
-func (e *engine) writeThrottledCheckpoint(yield func() error) error {
-	if err := e.writeCheckpoint(yield); err != nil {
+func (c *checkpointer) writeThrottledCheckpoint(yield func() error) error {
+	if err := c.writeCheckpoint(yield); err != nil {
 		return err
 	}
-	return e.writeIndex(e.index.MergeExcessRuns, e.lifetime.Err)
+	return c.writeIndex(c.index.table.MergeExcessRuns, c.lifetime.Err)
 }
 
 // writeCheckpoint makes the index durable, and moves the start of replay to the
 // end of every pack. It calls yield between writes.
-func (e *engine) writeCheckpoint(yield func() error) error {
-	if e.recoveredWithLoss { // The next recovery will not see the cause.
-		e.recoveryLossOnce.Do(e.recordLoss)
+func (c *checkpointer) writeCheckpoint(yield func() error) error {
+	if c.recoveredWithLoss { // The next recovery will not see the cause.
+		c.recoveryLossOnce.Do(c.recordLoss)
 	}
-	if err := e.freezeIndex(); err != nil {
+	if err := c.freezeIndex(); err != nil {
 		return err
 	}
-	if err := e.writeIndex(e.index.Flush, yield); err != nil {
+	if err := c.writeIndex(c.index.table.Flush, yield); err != nil {
 		return err
 	}
-	notify.Send(e.mergeSignal)
+	notify.Send(c.mergeSignal)
 	return nil
 }
 
-func (e *engine) mergeIndex(task *backgroundTask) error {
-	return e.writeIndex(e.index.Merge, func() error {
-		if e.index.GetStatistics().RunCount > maxPacedRunCount {
+func (c *checkpointer) mergeIndex(task *backgroundTask) error {
+	return c.writeIndex(c.index.table.Merge, func() error {
+		if c.index.table.GetStatistics().RunCount > maxPacedRunCount {
 			return context.Cause(task.ctx)
 		}
 		return task.yield()
@@ -129,41 +129,41 @@ func (e *engine) mergeIndex(task *backgroundTask) error {
 }
 
 // writeIndex runs a flush or a merge. An error from yield is not a failure of the index.
-func (e *engine) writeIndex(write func(yield func() error) error, yield func() error) error {
+func (c *checkpointer) writeIndex(write func(yield func() error) error, yield func() error) error {
 	var yieldError error
 	err := write(func() error {
 		yieldError = yield()
 		return yieldError
 	})
-	e.indexBytes.Store(int64(e.index.GetStatistics().FileBytes))
+	c.space.indexBytes.Store(int64(c.index.table.GetStatistics().FileBytes))
 	if yieldError != nil {
-		return cmp.Or(context.Cause(e.lifetime), yieldError)
+		return cmp.Or(context.Cause(c.lifetime), yieldError)
 	}
-	return e.checkIndexError(err)
+	return c.index.checkIndexError(err)
 }
 
 // writeFinalCheckpoint runs after the end of the engine's lifetime.
-func (e *engine) writeFinalCheckpoint() error {
-	if err := e.freezeIndex(); err != nil {
+func (c *checkpointer) writeFinalCheckpoint() error {
+	if err := c.freezeIndex(); err != nil {
 		return err
 	}
-	return e.index.Flush(func() error { return nil })
+	return c.index.table.Flush(func() error { return nil })
 }
 
-func (e *engine) freezeIndex() error {
-	e.checkpointBarrier.Lock()
-	defer e.checkpointBarrier.Unlock()
-	e.stateMutex.Lock()
-	defer e.stateMutex.Unlock()
-	e.replayBytes.Store(0)
-	metadata := checkpointMetadata{MinimumStamp: e.minimumStamp, HighestStamp: e.label.Load().highestStamp, DiskCount: len(e.disks)}
-	if e.isReplayed {
-		e.checkpointNumber++
-		metadata.Number = e.checkpointNumber
+func (c *checkpointer) freezeIndex() error {
+	c.barrier.Lock()
+	defer c.barrier.Unlock()
+	c.index.stateMutex.Lock()
+	defer c.index.stateMutex.Unlock()
+	c.index.replayBytes.Store(0)
+	metadata := checkpointMetadata{MinimumStamp: c.index.minimumStamp, HighestStamp: c.disks.label.Load().highestStamp, DiskCount: len(c.disks.readable)}
+	if c.isReplayed {
+		c.number++
+		metadata.Number = c.number
 	}
-	e.packsMutex.RLock()
-	for _, p := range e.packs {
-		if e.isReplayed && e.skippedSectors[p] == 0 {
+	c.packs.mutex.RLock()
+	for _, p := range c.packs.byID {
+		if c.isReplayed && c.packs.skippedSectors[p] == 0 {
 			p.state.indexedSize = max(p.state.indexedSize, p.size.Load())
 		}
 		metadata.Packs = append(metadata.Packs, indexedPack{
@@ -171,50 +171,22 @@ func (e *engine) freezeIndex() error {
 			BlockCount: p.state.live.BlockCount, ContentBytes: p.state.live.ContentBytes, StoredBytes: p.state.live.StoredBytes,
 		})
 	}
-	e.packsMutex.RUnlock()
+	c.packs.mutex.RUnlock()
 	data, err := cbor.Marshal(metadata)
 	if err == nil {
-		e.index.Freeze(data)
+		c.index.table.Freeze(data)
 	}
 	return err
 }
 
 // writeLabeledCheckpoint also records the checkpoint in the disk labels, so that
 // recovery detects an index that has silently returned to an earlier state.
-func (e *engine) writeLabeledCheckpoint(task *backgroundTask) error {
-	e.stateMutex.Lock()
-	nextNumber := e.checkpointNumber + 1
-	e.stateMutex.Unlock()
-	if err := e.writeCheckpoint(task.yield); err != nil {
+func (c *checkpointer) writeLabeledCheckpoint(task *backgroundTask) error {
+	c.index.stateMutex.Lock()
+	nextNumber := c.number + 1
+	c.index.stateMutex.Unlock()
+	if err := c.writeCheckpoint(task.yield); err != nil {
 		return err
 	}
-	return e.raiseLabels(fileHeader{checkpointNumber: nextNumber})
-}
-
-// raiseLabels raises every disk's label to at least required. Puts need a write once per GC generation.
-func (e *engine) raiseLabels(required fileHeader) error {
-	isRaised := func() bool {
-		current := *e.label.Load()
-		required.merge(current)
-		return required == current
-	}
-	if isRaised() {
-		return nil
-	}
-	e.labelMutex.Lock()
-	defer e.labelMutex.Unlock()
-	if isRaised() {
-		return nil
-	}
-	var failures []error
-	for _, d := range e.disks {
-		if err := d.writeLabel(required); err != nil {
-			failures = append(failures, e.recordWriteFailure(d, err))
-		}
-	}
-	if len(failures) == len(e.disks) {
-		return fmt.Errorf("write disk label: %w", errors.Join(failures...))
-	}
-	e.label.Store(&required)
-	return nil
+	return c.disks.raiseLabels(fileHeader{checkpointNumber: nextNumber})
 }

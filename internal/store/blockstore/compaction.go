@@ -5,17 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 const (
@@ -29,17 +25,32 @@ const (
 
 var errPackNotRemoved = errors.New("a pack was not removed")
 
+// compactor returns the space of deleted blocks to the file system.
+type compactor struct {
+	*lifecycle
+	packs       *packSet
+	space       *spaceMeter
+	reserves    *reserveKeeper
+	index       *blockIndex
+	checkpoints *checkpointer
+	appenders   *appenderSet
+	updater     *entryUpdater
+	scrubber    *scrubber
+
+	deletionSignal chan struct{}
+}
+
 // Compact is ReclaimSpace, and then rewrites the other packs that contain garbage, the active
 // one included, for as long as the node is idle. It returns when that space is back with the file system.
 func (s *Store) Compact(ctx context.Context) error {
 	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		if err := e.reclaimSpace(task); err != nil || !e.config.Scheduler.IsIdle() {
+		if err := e.compactor.reclaimSpace(task); err != nil || !e.config.Scheduler.IsIdle() {
 			return err
 		}
-		if err := e.compactPacks(task, 0, e.config.Scheduler.IsIdle); err != nil {
+		if err := e.compactor.compactPacks(task, 0, e.config.Scheduler.IsIdle); err != nil {
 			return err
 		}
-		return e.mergeIndex(task)
+		return e.checkpoints.mergeIndex(task)
 	})
 }
 
@@ -47,78 +58,78 @@ func (s *Store) Compact(ctx context.Context) error {
 // succeeded, no file of the store has the content of a block that was deleted before the call.
 func (s *Store) EraseGarbage(ctx context.Context) error {
 	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		e.checkpointBarrier.Lock()
-		usages := e.listPackUsage()
-		e.checkpointBarrier.Unlock()
-		if err := e.compactPacks(task, 0, func() bool { return true }); err != nil {
+		e.checkpoints.barrier.Lock()
+		usages := e.index.listPackUsage()
+		e.checkpoints.barrier.Unlock()
+		if err := e.compactor.compactPacks(task, 0, func() bool { return true }); err != nil {
 			return err
 		}
 		for _, usage := range usages {
-			if usage.garbageBytes > 0 && e.getPack(usage.pack.id) != nil {
+			if usage.garbageBytes > 0 && e.packs.getPack(usage.pack.id) != nil {
 				cause := errCopyUnreadable
-				if e.holdsLastReserve(usage.pack) {
+				if e.reserves.holdsLastReserve(usage.pack) {
 					cause = ErrFull
 				}
 				return fmt.Errorf("%w: %s was not rewritten", cause, usage.pack.getPath())
 			}
 		}
 		for _, d := range s.disks {
-			if !slices.Contains(e.disks, d) {
+			if !slices.Contains(e.disks.readable, d) {
 				return fmt.Errorf("%w: %s", errDiskUnreadable, d.directory)
 			}
 		}
-		return e.mergeIndex(task)
+		return e.checkpoints.mergeIndex(task)
 	})
 }
 
 // ReclaimSpace rewrites the emptiest packs until the garbage is at most an
 // eighth of the packs, and at most the space that is available.
 func (s *Store) ReclaimSpace(ctx context.Context) error {
-	return s.runBackgroundTask(ctx, (*engine).reclaimSpace)
+	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error { return e.compactor.reclaimSpace(task) })
 }
 
-func (e *engine) reclaimSpace(task *backgroundTask) error {
+func (c *compactor) reclaimSpace(task *backgroundTask) error {
 	var liveBytes uint64
-	for _, usage := range e.listPackUsage() {
+	for _, usage := range c.index.listPackUsage() {
 		liveBytes += usage.size - usage.garbageBytes
 	}
-	tolerated := min(liveBytes/(toleratedGarbageDivisor-1), e.getAvailableBytes(e.limits.reserveBytes))
-	return e.compactPacks(task, tolerated, func() bool { return true })
+	tolerated := min(liveBytes/(toleratedGarbageDivisor-1), c.space.getAvailableBytes(c.space.limits.reserveBytes))
+	return c.compactPacks(task, tolerated, func() bool { return true })
 }
 
 // runCompactions purges the packs that recovery found missing or truncated, and reclaims the space of dropped blocks.
-func (e *engine) runCompactions() {
-	for isDue := len(e.truncatedSizes) > 0; ; isDue = true {
+func (c *compactor) runCompactions() {
+	for isDue := len(c.packs.truncatedSizes) > 0; ; isDue = true {
 		if isDue {
-			if err := e.reclaimSpace(e.newBackgroundTask(e.lifetime, getRequiredWorkFloor)); err != nil && e.lifetime.Err() == nil {
-				e.config.Logger.Warn("pack compaction failed", "error", err)
+			if err := c.reclaimSpace(c.newBackgroundTask(c.lifetime, getRequiredWorkFloor)); err != nil && c.lifetime.Err() == nil {
+				c.config.Logger.Warn("pack compaction failed", "error", err)
 			}
 		}
 		select {
-		case <-e.lifetime.Done():
-		case <-e.deletionSignal:
+		case <-c.lifetime.Done():
+		case <-c.deletionSignal:
 		}
-		if retry.Sleep(e.lifetime, reclaimDelay) != nil {
+		if retry.Sleep(c.lifetime, reclaimDelay) != nil {
 			return
 		}
 	}
 }
 
 // compactPacks calls shouldContinue before each pack.
-func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
-	if e.compactionLock.Acquire(task.ctx, 1) != nil {
+func (c *compactor) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
+	if c.reserves.compactionLock.Acquire(task.ctx, 1) != nil {
 		return context.Cause(task.ctx)
 	}
-	defer notify.Send(e.reserveSignal)
-	defer e.compactionLock.Release(1)
-	return e.retryWithReserveFiles(func() error { return e.rewritePacks(task, toleratedGarbageBytes, shouldContinue) })
+	defer notify.Send(c.reserves.resizeSignal)
+	defer c.reserves.compactionLock.Release(1)
+	return c.reserves.retryWithReserveFiles(func() error { return c.rewritePacks(task, toleratedGarbageBytes, shouldContinue) })
 }
 
-func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
+func (c *compactor) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
 	// The barrier keeps records that the index does not have yet from counting as garbage.
-	e.checkpointBarrier.Lock()
-	selected := e.appenders.sealPacks(e.selectPacks(toleratedGarbageBytes))
-	e.checkpointBarrier.Unlock()
+	c.checkpoints.barrier.Lock()
+	selected := c.appenders.sealPacks(c.selectPacks(toleratedGarbageBytes))
+	c.checkpoints.barrier.Unlock()
 
 	var emptied, damaged []*pack
 	var copiedBytes uint64
@@ -128,9 +139,9 @@ func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64
 			break
 		}
 		// Removing emptied packs in batches bounds both the checkpoints and the temporary space.
-		liveBytes := e.getLiveTotals(p).StoredBytes
-		if liveBytes > 0 && copiedBytes+liveBytes > min(4*e.limits.packBytes, e.getAvailableBytes(e.limits.reserveBytes)) {
-			if err := e.removePacks(task, emptied); errors.Is(err, errPackNotRemoved) {
+		liveBytes := c.index.getLiveTotals(p).StoredBytes
+		if liveBytes > 0 && copiedBytes+liveBytes > min(4*c.space.limits.packBytes, c.space.getAvailableBytes(c.space.limits.reserveBytes)) {
+			if err := c.removePacks(task, emptied); errors.Is(err, errPackNotRemoved) {
 				removalError = err
 			} else if err != nil {
 				return err
@@ -138,27 +149,27 @@ func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64
 			emptied, copiedBytes = nil, 0
 		}
 		if liveBytes > 0 && p.disk != nil {
-			if _, err := e.visitRecords(task, p, e.relocateRecords); err != nil {
-				return errors.Join(err, e.removePacks(task, emptied))
+			if _, err := c.packs.visitRecords(task, p, c.relocateRecords); err != nil {
+				return errors.Join(err, c.removePacks(task, emptied))
 			}
 		}
-		if copiedBytes += liveBytes; e.getLiveTotals(p).BlockCount == 0 {
+		if copiedBytes += liveBytes; c.index.getLiveTotals(p).BlockCount == 0 {
 			emptied = append(emptied, p)
 		} else {
 			damaged = append(damaged, p)
 		}
 	}
-	if err := e.resolveReferences(task, damaged, nil, new(ScrubResult)); err != nil {
+	if err := c.scrubber.resolveReferences(task, damaged, nil, new(ScrubResult)); err != nil {
 		return err
 	}
 	// The remaining copies gave an I/O error. A later compaction relocates them, unless repair has replaced them.
-	damaged = slices.DeleteFunc(damaged, func(p *pack) bool { return e.getLiveTotals(p).BlockCount > 0 })
-	return cmp.Or(e.removePacks(task, append(emptied, damaged...)), removalError)
+	damaged = slices.DeleteFunc(damaged, func(p *pack) bool { return c.index.getLiveTotals(p).BlockCount > 0 })
+	return cmp.Or(c.removePacks(task, append(emptied, damaged...)), removalError)
 }
 
 // selectPacks returns the packs to rewrite: the emptiest first, then small, missing and truncated ones.
-func (e *engine) selectPacks(toleratedGarbageBytes uint64) (selected []*pack) {
-	usages := e.listPackUsage()
+func (c *compactor) selectPacks(toleratedGarbageBytes uint64) (selected []*pack) {
+	usages := c.index.listPackUsage()
 	var garbageBytes uint64
 	for _, usage := range usages {
 		garbageBytes += usage.garbageBytes
@@ -171,33 +182,27 @@ func (e *engine) selectPacks(toleratedGarbageBytes uint64) (selected []*pack) {
 		case garbageBytes > toleratedGarbageBytes || usage.live.BlockCount == 0:
 			selected = append(selected, usage.pack)
 			garbageBytes -= usage.garbageBytes
-		case usage.size < min(minPackBytes, e.limits.packBytes)/4:
+		case usage.size < min(minPackBytes, c.space.limits.packBytes)/4:
 			small = append(small, usage.pack)
 		}
 	}
 	if len(small) > maxSmallPackCount {
 		selected = append(selected, small...)
 	}
-	for identifier := range e.truncatedSizes {
-		if p := e.getPack(identifier); p != nil && !slices.Contains(selected, p) {
+	for identifier := range c.packs.truncatedSizes {
+		if p := c.packs.getPack(identifier); p != nil && !slices.Contains(selected, p) {
 			selected = append(selected, p)
 		}
 	}
-	return slices.DeleteFunc(selected, func(p *pack) bool { return e.skippedSectors[p] != 0 && e.checkAbsence() != nil })
-}
-
-func (e *engine) getLiveTotals(p *pack) Totals {
-	e.stateMutex.Lock()
-	defer e.stateMutex.Unlock()
-	return p.state.live
+	return slices.DeleteFunc(selected, func(p *pack) bool { return c.packs.skippedSectors[p] != 0 && c.packs.checkAbsence() != nil })
 }
 
 // relocateRecords copies the intact records that the index references to an
 // active pack, with their current stamps. Stamp records are not copied.
-func (e *engine) relocateRecords(scanned []scannedRecord) error {
+func (c *compactor) relocateRecords(scanned []scannedRecord) error {
 	scanned = slices.DeleteFunc(scanned, func(r scannedRecord) bool { return len(r.payload) == 0 })
 	hashes := collectHashes(scanned, func(r *scannedRecord) block.Hash { return r.hash })
-	return e.updateEntries(hashes, func(current []indexEntry) error {
+	return c.updater.updateEntries(hashes, func(current []indexEntry) error {
 		var records []record
 		var changes []indexChange
 		for i, r := range scanned {
@@ -206,39 +211,24 @@ func (e *engine) relocateRecords(scanned []scannedRecord) error {
 				records, changes = append(records, r.record), append(changes, indexChange{entry, entry})
 			}
 		}
-		e.metrics.relocatedBlocks.Add(float64(len(records)))
-		return e.commitChanges(records, changes, compactionAccess)
-	})
-}
-
-// visitReferences scans the whole index for the hashes that reference packs.
-// It finds the blocks whose record headers are unreadable.
-func (e *engine) visitReferences(task *backgroundTask, packs []*pack, visit func([]indexEntry) error) error {
-	if len(packs) == 0 {
-		return nil
-	}
-	isSelected := make(map[packID]bool, len(packs))
-	for _, p := range packs {
-		isSelected[p.id] = true
-	}
-	return e.visitPages(task, AllHashes, func(page []indexEntry) error {
-		return visit(slices.DeleteFunc(page, func(entry indexEntry) bool { return !isSelected[entry.location.pack] }))
+		c.metrics.relocatedBlocks.Add(float64(len(records)))
+		return c.updater.commitChanges(records, changes, compactionAccess)
 	})
 }
 
 // removePacks deletes sealed packs that the index no longer references. After errPackNotRemoved, it has attempted all of them.
-func (e *engine) removePacks(task *backgroundTask, packs []*pack) error {
+func (c *compactor) removePacks(task *backgroundTask, packs []*pack) error {
 	if len(packs) == 0 {
 		return nil
 	}
 	if !defect.IsEnabled(defect.RemovePackBeforeCheckpoint) {
-		if err := e.writeLabeledCheckpoint(task); err != nil {
+		if err := c.checkpoints.writeLabeledCheckpoint(task); err != nil {
 			return err
 		}
 	}
 	var failure error
 	for _, p := range packs {
-		if err := e.removePackGradually(task, p); err != nil && failure == nil {
+		if err := c.packs.removePackGradually(task, p); err != nil && failure == nil {
 			failure = fmt.Errorf("%w: %w", errPackNotRemoved, err)
 		}
 		if err := task.yield(); err != nil {
@@ -246,34 +236,4 @@ func (e *engine) removePacks(task *backgroundTask, packs []*pack) error {
 		}
 	}
 	return failure
-}
-
-// removePackGradually frees the space only after the removal is durable and the readers' files are closed.
-func (e *engine) removePackGradually(task *backgroundTask, p *pack) error {
-	if p.disk != nil && !e.config.Scheduler.IsIdle() {
-		if file, err := p.disk.fs.OpenReadWrite(p.getPath(), vfs.WriteCategoryUnspecified); err == nil {
-			if err = e.removePackFile(p); err == nil {
-				err = fileio.ShrinkRemovedFile(file, task.yield)
-			}
-			return errors.Join(err, file.Close())
-		}
-	}
-	return e.removePackFile(p)
-}
-
-// removePackFile keeps the pack in checkpoints until its removal is durable, because recovery replays an unknown pack.
-// If the file remains, so does the pack, and the next compaction repeats its removal.
-func (e *engine) removePackFile(p *pack) (err error) {
-	p.isObsolete.Store(true)
-	if p.disk != nil {
-		if err := p.disk.fs.Remove(p.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		err = fileio.SyncDirectory(p.disk.fs, p.disk.directory)
-	}
-	e.packsMutex.Lock()
-	delete(e.packs, p.id)
-	e.packsMutex.Unlock()
-	e.packBytes.Add(-int64(p.size.Load()))
-	return errors.Join(err, p.closeFile())
 }

@@ -18,9 +18,9 @@ func (s *Store) DropIfStampAtMost(entries []Entry) (dropped Totals, err error) {
 		return dropped, err
 	}
 	defer e.release()
-	defer notify.Send(e.deletionSignal)
+	defer notify.Send(e.compactor.deletionSignal)
 	for batch := range slices.Chunk(entries, maxBatchCount) {
-		totals, err := e.dropBatch(batch)
+		totals, err := e.updater.dropBatch(batch)
 		if err != nil {
 			return dropped, err
 		}
@@ -34,10 +34,10 @@ func (s *Store) DropIfStampAtMost(entries []Entry) (dropped Totals, err error) {
 // returns the totals of the deleted blocks. ReclaimSpace or Compact frees their space.
 func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generation, isMarked func(Entry) (bool, error)) (swept Totals, err error) {
 	err = s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		return e.visitPages(task, hashRange, func(page []indexEntry) error {
+		return e.index.visitPages(task, hashRange, func(page []indexEntry) error {
 			var candidates []Entry
 			for _, entry := range page {
-				if !e.isPresent(&entry) {
+				if !e.packs.isPresent(&entry) {
 					continue
 				}
 				if marked, err := isMarked(entry.Entry); err != nil {
@@ -46,7 +46,7 @@ func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generat
 					candidates = append(candidates, Entry{Hash: entry.Hash, Stamp: below - 1})
 				}
 			}
-			totals, err := e.dropBatch(candidates)
+			totals, err := e.updater.dropBatch(candidates)
 			swept.Add(totals)
 			return err
 		})
@@ -54,9 +54,9 @@ func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generat
 	return swept, err
 }
 
-func (e *engine) dropBatch(limits []Entry) (dropped Totals, err error) {
+func (u *entryUpdater) dropBatch(limits []Entry) (dropped Totals, err error) {
 	hashes := collectHashes(limits, func(entry *Entry) block.Hash { return entry.Hash })
-	err = e.updateEntries(hashes, func(current []indexEntry) error {
+	err = u.updateEntries(hashes, func(current []indexEntry) error {
 		var selected []indexEntry
 		for i, entry := range current {
 			if entry.exists() && (entry.Stamp <= limits[i].Stamp || defect.IsEnabled(defect.SkipStampRecheck)) {
@@ -64,21 +64,10 @@ func (e *engine) dropBatch(limits []Entry) (dropped Totals, err error) {
 			}
 		}
 		slices.SortFunc(selected, compareEntryHashes)
-		dropped = e.deleteEntries(slices.Compact(selected))
+		dropped = u.index.deleteEntries(slices.Compact(selected))
 		return nil
 	})
 	return dropped, err
-}
-
-// deleteEntries removes distinct existing entries. The caller holds the hash locks.
-func (e *engine) deleteEntries(entries []indexEntry) (deleted Totals) {
-	changes := make([]indexChange, len(entries))
-	for i, entry := range entries {
-		changes[i].before = entry
-		deleted.AddEntry(entry.Entry)
-	}
-	e.applyChanges(changes)
-	return deleted
 }
 
 func compareEntryHashes(a, b indexEntry) int { return a.Hash.Compare(b.Hash) }

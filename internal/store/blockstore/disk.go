@@ -34,7 +34,7 @@ type disk struct {
 	// stalls is that of the store.
 	stalls       *fileio.StallDetector
 	corruptCount atomic.Uint64
-	// reservedBytes is the size of the reserve file, or less after a restart. It is guarded by engine.compactionLock.
+	// reservedBytes is the size of the reserve file, or less after a restart. It is guarded by reserveKeeper.compactionLock.
 	reservedBytes uint64
 	spares        sparePacks
 	// readmissionCount and readmissionTime belong to Store.rereadSkippedData.

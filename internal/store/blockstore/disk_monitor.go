@@ -27,24 +27,24 @@ func (s *Store) checkDisk(d *disk, hasFailed bool) error {
 		return err
 	}
 	defer e.release()
-	if !slices.Contains(e.disks, d) {
+	if !slices.Contains(e.disks.readable, d) {
 		return nil
 	}
-	if err := e.checkPackFiles(d); err != nil {
+	if err := e.packs.checkPackFiles(d); err != nil {
 		e.fail(err)
 		return err
 	}
 	_ = d.writeProbe() // It reveals a stall of writes. The next put reports a write error.
 	if hasFailed && d.hasLabel.Load() {
-		return e.probeDisk(d)
+		return e.disks.probeDisk(d)
 	}
 	_, err = d.readLabel()
 	return err
 }
 
 // checkPackFiles returns an error if another program has deleted or truncated a pack of d.
-func (e *engine) checkPackFiles(d *disk) error {
-	for _, p := range e.listPacks() {
+func (s *packSet) checkPackFiles(d *disk) error {
+	for _, p := range s.listPacks() {
 		if p.disk != d {
 			continue
 		}

@@ -1,253 +1,84 @@
 package blockstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
-
-	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/notify"
-	"github.com/varve-storage/varve/internal/store/hashindex"
-	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
-// engine is the open state of a Store, from one recovery to the next failure.
+// engine is the open state of a Store, from one recovery to the next failure. Each part uses only those above it.
 //
-// Lock order: compactionLock, hashLocks, checkpointBarrier, appender.turn, stateMutex, packsMutex.
+// Lock order: reserveKeeper.compactionLock, entryUpdater.hashLocks, checkpointer.barrier, appender.turn, blockIndex.stateMutex, packSet.mutex.
 type engine struct {
-	config  Config
-	metrics *metrics
-	// hasWriteFailure wakes Store.probeWrites.
-	hasWriteFailure chan struct{}
-	// disks are the readable disks.
-	disks     []*disk
-	index     *hashindex.Index
-	indexDisk *disk
-	limits    spaceLimits
-	// truncatedSizes has the size of each pack that recovery found shorter than
-	// the index expects, or missing. It is constant after recovery.
-	truncatedSizes map[packID]uint32
-	// skippedSectors has the first offset of each pack that recovery could not read. Until skippedDataDeadline,
-	// such sectors and the excluded disks may have blocks that the index lacks. Both are constant after recovery.
-	skippedSectors      map[*pack]uint32
-	skippedDataDeadline time.Time
-	unreadable          *unreadableCopies
-	serial              *serialState
-	recordLoss          func()
-	// isReplayed is set when the index has all records and minimumStamp is final.
-	isReplayed, recoveredWithLoss bool
-	recoveryLossOnce              sync.Once
-
-	// lifetime ends with ErrClosed, or with a cause that matches ErrUnavailable.
-	lifetime context.Context
-	cancel   context.CancelCauseFunc
-	users    sync.WaitGroup
-
-	compactionLock *semaphore.Weighted
-	hashLocks      hashLocks
-	// checkpointBarrier is held shared from the append of records until the index has them.
-	checkpointBarrier notify.RWMutex
-	appenders         *appenderSet
-
-	// stateMutex makes an index update atomic with the pack states and summaries derived from it.
-	stateMutex       sync.Mutex
-	summaries        summaryTable
-	checkpointNumber uint64
-
-	packsMutex sync.RWMutex
-	packs      map[packID]*pack
-
-	// labelMutex serializes the writers of label, the content of the disk labels.
-	labelMutex sync.Mutex
-	label      atomic.Pointer[fileHeader]
-	// minimumStamp is constant after recovery.
-	minimumStamp id.Generation
-
-	packBytes, indexBytes atomic.Int64
-	// replayBytes is the size of the records since the last checkpoint.
-	replayBytes atomic.Uint64
-	// discardLog limits the log lines of a failing disk. The metrics count every copy.
-	discardLog rate.Sometimes
-
-	checkpointSignal, mergeSignal, reserveSignal, deletionSignal chan struct{}
+	*lifecycle
+	disks       *diskSet
+	packs       *packSet
+	space       *spaceMeter
+	reserves    *reserveKeeper
+	index       *blockIndex
+	checkpoints *checkpointer
+	appenders   *appenderSet
+	updater     *entryUpdater
+	reader      *copyReader
+	scrubber    *scrubber
+	compactor   *compactor
 }
 
 func newEngine(s *Store) *engine {
-	e := &engine{
-		config:           s.config,
-		metrics:          s.metrics,
-		hasWriteFailure:  s.hasWriteFailure,
-		disks:            s.disks,
-		discardLog:       rate.Sometimes{First: 10, Interval: time.Second},
-		truncatedSizes:   map[packID]uint32{},
-		skippedSectors:   map[*pack]uint32{},
-		unreadable:       &s.unreadable,
-		serial:           &s.serial,
-		recordLoss:       s.recordLoss,
-		compactionLock:   semaphore.NewWeighted(1),
-		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},
-		packs:            map[packID]*pack{},
-		checkpointSignal: make(chan struct{}, 1),
-		mergeSignal:      make(chan struct{}, 1),
-		reserveSignal:    make(chan struct{}, 1),
-		deletionSignal:   make(chan struct{}, 1),
+	l := &lifecycle{config: s.config, metrics: s.metrics, recordLoss: s.recordLoss}
+	l.lifetime, l.cancel = context.WithCancelCause(s.lifetime)
+	disks := &diskSet{lifecycle: l, readable: s.disks, hasWriteFailure: s.hasWriteFailure}
+	disks.label.Store(&fileHeader{})
+	packs := &packSet{lifecycle: l, byID: map[packID]*pack{}, truncatedSizes: map[packID]uint32{}, skippedSectors: map[*pack]uint32{}}
+	space := &spaceMeter{lifecycle: l, disks: disks, packs: packs}
+	reserves := &reserveKeeper{lifecycle: l, disks: disks, packs: packs, space: space, compactionLock: semaphore.NewWeighted(1), resizeSignal: newSignal()}
+	index := &blockIndex{lifecycle: l, disks: disks, packs: packs, space: space, checkpointSignal: newSignal()}
+	checkpoints := &checkpointer{lifecycle: l, disks: disks, packs: packs, space: space, index: index, mergeSignal: newSignal()}
+	appenders := &appenderSet{lifecycle: l, disks: disks, packs: packs, space: space, reserves: reserves}
+	updater := &entryUpdater{
+		lifecycle: l, packs: packs, index: index, checkpoints: checkpoints, appenders: appenders,
+		hashLocks: hashLocks{lastHolders: map[uint64]chan struct{}{}}, discardLog: rate.Sometimes{First: 10, Interval: time.Second},
 	}
-	e.label.Store(&fileHeader{})
-	e.lifetime, e.cancel = context.WithCancelCause(s.lifetime)
-	return e
+	reader := &copyReader{lifecycle: l, disks: disks, packs: packs, index: index, updater: updater, unreadable: &s.unreadable}
+	scrubber := &scrubber{lifecycle: l, packs: packs, reserves: reserves, index: index, updater: updater, reader: reader}
+	compactor := &compactor{
+		lifecycle: l, packs: packs, space: space, reserves: reserves, index: index, checkpoints: checkpoints,
+		appenders: appenders, updater: updater, scrubber: scrubber, deletionSignal: newSignal(),
+	}
+	return &engine{l, disks, packs, space, reserves, index, checkpoints, appenders, updater, reader, scrubber, compactor}
 }
 
-func (e *engine) release() { e.users.Done() }
+func newSignal() chan struct{} { return make(chan struct{}, 1) }
 
-// fail stops the engine, which the Store then replaces.
-func (e *engine) fail(cause error) { e.cancel(fmt.Errorf("%w: %w", ErrUnavailable, cause)) }
-
-// failIndex stops the engine after an index error, and selects the recovery.
-func (e *engine) failIndex(err error) {
-	if e.lifetime.Err() != nil {
-		return
-	}
-	if _, probeError := e.indexDisk.readLabel(); probeError != nil && isDiskFault(probeError) {
-		err = e.indexDisk.markUnreadable(probeError)
-	} else if fileio.IsMediaError(err) {
-		err = fmt.Errorf("%w: %w", errIndexFault, err)
-	}
-	e.fail(err)
-}
-
-// checkIndexError converts the result of an index call to an error of this package.
-func (e *engine) checkIndexError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case isOutOfSpace(err):
-		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	e.failIndex(err)
-	return context.Cause(e.lifetime)
-}
-
-// bindContext returns a context that ends with ctx or with the engine.
-func (e *engine) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	bound, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(e.lifetime, func() { cancel(context.Cause(e.lifetime)) })
-	return bound, func() { stop(); cancel(nil) }
+// startBackgroundTasks follows a successful recovery.
+func (e *engine) startBackgroundTasks() {
+	e.users.Go(func() {
+		e.runOnSignal(e.index.checkpointSignal, "index checkpoint", e.checkpoints.writeCheckpointIfDue)
+	})
+	e.users.Go(func() { e.runOnSignal(e.checkpoints.mergeSignal, "index merge", e.checkpoints.mergeIndex) })
+	e.users.Go(func() { e.runOnSignal(e.reserves.resizeSignal, "reserve allocation", e.reserves.resizeReserveFiles) })
+	e.users.Go(e.compactor.runCompactions)
 }
 
 // close must be called after lifetime has ended.
 func (e *engine) close() (err error) {
 	e.users.Wait()
-	if e.appenders != nil {
-		for _, a := range e.appenders.appenders {
-			a.sealPack()
-		}
+	for _, a := range e.appenders.appenders {
+		a.sealPack()
 	}
-	if e.index != nil {
-		if e.isReplayed && errors.Is(context.Cause(e.lifetime), ErrClosed) {
-			if err = e.writeFinalCheckpoint(); err == nil {
-				_ = e.raiseLabels(fileHeader{checkpointNumber: e.checkpointNumber}) // They only reveal an older index.
+	if e.index.table != nil {
+		if e.checkpoints.isReplayed && errors.Is(context.Cause(e.lifetime), ErrClosed) {
+			if err = e.checkpoints.writeFinalCheckpoint(); err == nil {
+				_ = e.disks.raiseLabels(fileHeader{checkpointNumber: e.checkpoints.number}) // They only reveal an older index.
 			}
 		}
-		e.index.Close()
+		e.index.table.Close()
 	}
-	for _, p := range e.packs {
+	for _, p := range e.packs.byID {
 		err = errors.Join(err, p.closeFile())
 	}
 	return err
-}
-
-func (e *engine) getPack(identifier packID) *pack {
-	e.packsMutex.RLock()
-	defer e.packsMutex.RUnlock()
-	return e.packs[identifier]
-}
-
-func (e *engine) addPack(p *pack) {
-	if p.disk != nil {
-		p.reader = fileio.NewAsyncReader(p.disk.fs, p.getPath(), p.file)
-	}
-	e.packsMutex.Lock()
-	defer e.packsMutex.Unlock()
-	e.packs[p.id] = p
-	e.packBytes.Add(int64(p.size.Load()))
-}
-
-// listPacks returns the packs in order of creation.
-func (e *engine) listPacks() []*pack {
-	e.packsMutex.RLock()
-	defer e.packsMutex.RUnlock()
-	return slices.SortedFunc(maps.Values(e.packs), func(a, b *pack) int { return cmp.Compare(a.id, b.id) })
-}
-
-// isPresent reports whether entry exists and lies inside its pack.
-func (e *engine) isPresent(entry *indexEntry) bool {
-	size, isTruncated := e.truncatedSizes[entry.location.pack]
-	return entry.exists() && (!isTruncated || entry.getRecordEnd() <= size)
-}
-
-// applyChanges updates the index together with the counters of the affected
-// packs, so the counters are exact after a crash too. The caller holds the hash locks.
-func (e *engine) applyChanges(changes []indexChange) {
-	encoded := make([]hashindex.Change, len(changes))
-	e.stateMutex.Lock()
-	defer e.stateMutex.Unlock()
-	e.packsMutex.RLock()
-	defer e.packsMutex.RUnlock()
-	for i := range changes {
-		before, after := &changes[i].before, &changes[i].after
-		if before.exists() {
-			e.packs[before.location.pack].state.live.subtractEntry(before.Entry)
-		}
-		if e.isPresent(before) {
-			e.summaries.subtractEntry(before.Entry)
-		}
-		if after.exists() {
-			state := &e.packs[after.location.pack].state
-			state.live.AddEntry(after.Entry)
-			state.referencedSize = max(state.referencedSize, after.getRecordEnd())
-		}
-		if e.isPresent(after) {
-			e.summaries.addEntry(after.Entry)
-		}
-		encoded[i] = changes[i].encode()
-	}
-	if e.index.Apply(encoded); e.isCheckpointDue() {
-		notify.Send(e.checkpointSignal)
-	}
-}
-
-// commitChanges makes records[i] durable and then applies changes[i], pointing
-// it at the record if that has a payload. The caller holds the hash locks.
-func (e *engine) commitChanges(records []record, changes []indexChange, access reserveAccess) error {
-	if len(records) == 0 {
-		return nil
-	}
-	e.checkpointBarrier.RLock()
-	defer e.checkpointBarrier.RUnlock()
-	request := &appendRequest{records: records, access: access, done: make(chan struct{})}
-	for i := range records {
-		request.size += uint64(records[i].getSize())
-		request.minimumPack = max(request.minimumPack, changes[i].before.location.pack)
-	}
-	locations, err := e.appenders.appendRecords(request)
-	if err != nil {
-		return err
-	}
-	for i := range records {
-		if len(records[i].payload) > 0 {
-			changes[i].after.location = locations[i]
-		}
-	}
-	e.replayBytes.Add(request.size)
-	e.applyChanges(changes)
-	return nil
 }

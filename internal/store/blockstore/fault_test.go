@@ -232,7 +232,7 @@ func checkOneFailedDisk(t *testing.T, failedIndex int) {
 	config.OnLoss = func(HashRange) { lossCount.Add(1) }
 	store, blocks := openStore(t, config), makeBlocks(0, 400)
 	putBlocks(t, store, blocks[:300], 1)
-	require.NoError(t, store.engine.writeCheckpoint(t.Context().Err))
+	require.NoError(t, store.engine.checkpoints.writeCheckpoint(t.Context().Err))
 	putBlocks(t, store, blocks, 2)
 	injector.setFunction(func(operation errorfs.Op) error {
 		if strings.HasPrefix(operation.Path, config.Directories[failedIndex]) {

@@ -182,9 +182,9 @@ func flipBit(t testingT, fs vfs.FS, path string, offset int) {
 
 // corruptRecord flips a bit at offset bytes from the start of the block's record.
 func corruptRecord(t testingT, store *Store, hash block.Hash, offset int) {
-	entry, err := store.engine.findEntry(hash)
+	entry, err := store.engine.index.findEntry(hash)
 	require.NoError(t, err)
-	flipBit(t, store.config.FS, store.engine.getPack(entry.location.pack).getPath(), int(entry.location.offset)+offset)
+	flipBit(t, store.config.FS, store.engine.packs.getPack(entry.location.pack).getPath(), int(entry.location.offset)+offset)
 }
 
 func getPackFileBytes(t testingT, fs vfs.FS, directory string) (total uint64) {

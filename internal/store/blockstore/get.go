@@ -9,6 +9,16 @@ import (
 	"github.com/varve-storage/varve/internal/base/defect"
 )
 
+// copyReader reads and verifies stored copies, and discards the corrupt ones.
+type copyReader struct {
+	*lifecycle
+	disks      *diskSet
+	packs      *packSet
+	index      *blockIndex
+	updater    *entryUpdater
+	unreadable *unreadableCopies
+}
+
 // Verify checks a copy against its hash, and discards it if it is corrupt.
 func (s *Store) Verify(hash block.Hash) error {
 	e, err := s.acquireEngine()
@@ -16,8 +26,8 @@ func (s *Store) Verify(hash block.Hash) error {
 		return err
 	}
 	defer e.release()
-	if err = e.verifyBlock(hash); err == nil || errors.Is(err, ErrNotFound) {
-		e.unreadable.removeCopy(hash)
+	if err = e.reader.verifyBlock(hash); err == nil || errors.Is(err, ErrNotFound) {
+		e.reader.unreadable.removeCopy(hash)
 	}
 	return err
 }
@@ -29,12 +39,12 @@ func (s *Store) GetEntry(hash block.Hash) (Entry, error) {
 		return Entry{}, err
 	}
 	defer e.release()
-	entry, err := e.findEntry(hash)
+	entry, err := e.index.findEntry(hash)
 	return entry.Entry, err
 }
 
-func (e *engine) verifyBlock(hash block.Hash) error {
-	return e.readBlock(hash, func(payload block.Encoded) error { return verifyPayload(hash, payload) })
+func (r *copyReader) verifyBlock(hash block.Hash) error {
+	return r.readBlock(hash, func(payload block.Encoded) error { return verifyPayload(hash, payload) })
 }
 
 func verifyPayload(hash block.Hash, payload block.Encoded) error {
@@ -45,13 +55,13 @@ func verifyPayload(hash block.Hash, payload block.Encoded) error {
 }
 
 // readBlock passes the block's payload to use. It takes no hash lock unless it discards a corrupt copy.
-func (e *engine) readBlock(hash block.Hash, use func(block.Encoded) error) error {
+func (r *copyReader) readBlock(hash block.Hash, use func(block.Encoded) error) error {
 	for {
-		entry, err := e.findEntry(hash)
+		entry, err := r.index.findEntry(hash)
 		if err != nil {
 			return err
 		}
-		readError := e.readPayload(&entry, use)
+		readError := r.readPayload(&entry, use)
 		if errors.Is(readError, errPackRemoved) && !defect.IsEnabled(defect.SkipRelocatedRead) {
 			continue // Compaction moved the block after findEntry.
 		}
@@ -59,9 +69,9 @@ func (e *engine) readBlock(hash block.Hash, use func(block.Encoded) error) error
 			return readError
 		}
 		isReplaced := false
-		err = e.updateEntries([]block.Hash{hash}, func(current []indexEntry) error {
+		err = r.updater.updateEntries([]block.Hash{hash}, func(current []indexEntry) error {
 			if isReplaced = current[0].location != entry.location; !isReplaced {
-				e.discardEntries(current)
+				r.updater.discardEntries(current)
 			}
 			return nil
 		})
@@ -76,11 +86,11 @@ func (e *engine) readBlock(hash block.Hash, use func(block.Encoded) error) error
 
 // readPayload reads the record of entry with one read, and passes its payload to
 // use. It returns block.ErrCorrupt for a bad record on a disk that still works.
-func (e *engine) readPayload(entry *indexEntry, use func(block.Encoded) error) error {
-	if !e.isPresent(entry) {
+func (r *copyReader) readPayload(entry *indexEntry, use func(block.Encoded) error) error {
+	if !r.packs.isPresent(entry) {
 		return fmt.Errorf("%w: pack %08x is missing or truncated", block.ErrCorrupt, entry.location.pack)
 	}
-	p, offset := e.getPack(entry.location.pack), entry.location.offset
+	p, offset := r.packs.getPack(entry.location.pack), entry.location.offset
 	if p == nil {
 		return errPackRemoved
 	}
@@ -89,11 +99,11 @@ func (e *engine) readPayload(entry *indexEntry, use func(block.Encoded) error) e
 	data := buffer.Bytes
 	err := p.readAt(data, offset)
 	if err != nil && !errors.Is(err, errPackRemoved) {
-		if err := e.probeDisk(p.disk); err != nil {
+		if err := r.disks.probeDisk(p.disk); err != nil {
 			return err
 		}
 		if err = p.readAt(data, offset); err != nil && !errors.Is(err, errPackRemoved) && isDiskFault(err) {
-			return e.recordFailedRead(p, entry, err)
+			return r.recordFailedRead(p, entry, err)
 		}
 	}
 	if err != nil {
@@ -117,32 +127,4 @@ func (p *pack) extractPayload(entry *indexEntry, data, scratch []byte) block.Enc
 		return nil
 	}
 	return parsed.payload
-}
-
-// discardEntries deletes the entries of lost copies and reports them. The caller holds the hash locks.
-func (e *engine) discardEntries(entries []indexEntry) {
-	if len(entries) == 0 {
-		return
-	}
-	for _, entry := range entries {
-		if p := e.getPack(entry.location.pack); p != nil && p.disk != nil {
-			p.disk.corruptCount.Add(1)
-		} else {
-			e.metrics.missingCopyCount.Add(1)
-		}
-	}
-	e.recordLoss()
-	e.deleteEntries(entries)
-	e.recordLoss() // The checkpoint of a concurrent WriteSerial may lack the deletion.
-	e.discardLog.Do(func() {
-		e.config.Logger.Warn("discarded corrupt or missing copies", "count", len(entries), "first_hash", entries[0].Hash, "pack", entries[0].location.pack)
-	})
-	// One range for all entries would make repair compare every partition between them.
-	for _, entry := range entries {
-		e.reportLoss(entry.Hash)
-	}
-}
-
-func (e *engine) reportLoss(hash block.Hash) {
-	e.config.OnLoss(HashRange{GetPrefix(hash), GetPrefix(hash)})
 }

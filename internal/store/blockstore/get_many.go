@@ -30,16 +30,16 @@ func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, err
 		return
 	}
 	e.metrics.gets.Add(float64(len(hashes)))
-	endLookup := e.indexDisk.trackOperation()
-	e.index.StartGetMany(hashes, func(stored []hashindex.Entry, err error) {
+	endLookup := e.index.disk.trackOperation()
+	e.index.table.StartGetMany(hashes, func(stored []hashindex.Entry, err error) {
 		endLookup()
 		if err != nil {
 			defer e.release()
-			done(nil, e.checkIndexError(err))
+			done(nil, e.index.checkIndexError(err))
 			return
 		}
-		entries := e.decodeEntries(stored)
-		reads := e.planReads(entries)
+		entries := e.index.decodeEntries(stored)
+		reads := e.reader.planReads(entries)
 		endReads := reads.trackDisks()
 		fileio.StartReads(reads.ranges, fileio.CacheRepeated, func(buffer fileio.DirectBuffer) {
 			endReads()
@@ -52,36 +52,36 @@ func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, err
 			}
 			switch {
 			case len(entries) > MaxInlineBlockCount:
-				go e.finishGet(reads, scratch.Bytes, finish)
+				go e.reader.finishGet(reads, scratch.Bytes, finish)
 			case poller.IsParallel():
-				poller.StartParallel(func() { e.finishGet(reads, scratch.Bytes, finish) })
+				poller.StartParallel(func() { e.reader.finishGet(reads, scratch.Bytes, finish) })
 			default:
-				e.finishGet(reads, scratch.Bytes, finish)
+				e.reader.finishGet(reads, scratch.Bytes, finish)
 			}
 		})
 	})
 }
 
 // finishGet repeats each failed read with readBlock, which handles a relocated record, a corrupt one and a failed disk.
-func (e *engine) finishGet(reads recordReads, scratch []byte, done func([]block.Encoded, error)) {
+func (r *copyReader) finishGet(reads recordReads, scratch []byte, done func([]block.Encoded, error)) {
 	payloads := reads.extractPayloads(scratch)
 	var failed []int
 	for i := range payloads {
-		if payloads[i] == nil && e.isPresent(&reads.entries[i]) {
+		if payloads[i] == nil && r.packs.isPresent(&reads.entries[i]) {
 			failed = append(failed, i)
 		}
 	}
 	if len(failed) > 0 {
-		go func() { done(payloads, e.rereadPayloads(reads.entries, failed, payloads)) }()
+		go func() { done(payloads, r.rereadPayloads(reads.entries, failed, payloads)) }()
 	} else {
-		done(payloads, e.rereadPayloads(reads.entries, nil, payloads))
+		done(payloads, r.rereadPayloads(reads.entries, nil, payloads))
 	}
 }
 
 // rereadPayloads returns nil only if each payload that stays nil is known to be absent.
-func (e *engine) rereadPayloads(entries []indexEntry, indexes []int, payloads []block.Encoded) error {
+func (r *copyReader) rereadPayloads(entries []indexEntry, indexes []int, payloads []block.Encoded) error {
 	for _, i := range indexes {
-		err := e.readBlock(entries[i].Hash, func(payload block.Encoded) error {
+		err := r.readBlock(entries[i].Hash, func(payload block.Encoded) error {
 			payloads[i] = slices.Clone(payload)
 			return nil
 		})
@@ -90,15 +90,15 @@ func (e *engine) rereadPayloads(entries []indexEntry, indexes []int, payloads []
 		}
 	}
 	if slices.ContainsFunc(payloads, func(payload block.Encoded) bool { return payload == nil }) {
-		return e.checkAbsence()
+		return r.packs.checkAbsence()
 	}
 	return nil
 }
 
 // visitPayloads reads entries together and visits each, in order. A payload is nil if the
 // entry is absent or its read failed, and is valid only during that call.
-func (e *engine) visitPayloads(entries []indexEntry, visit func(index int, payload block.Encoded) error) error {
-	reads := e.planReads(entries)
+func (r *copyReader) visitPayloads(entries []indexEntry, visit func(index int, payload block.Encoded) error) error {
+	reads := r.planReads(entries)
 	endReads := reads.trackDisks()
 	defer fileio.ReadAll(reads.ranges, fileio.CacheRepeated).Release()
 	endReads()
@@ -124,14 +124,14 @@ type recordSource struct {
 	entryIndex int
 }
 
-func (e *engine) planReads(entries []indexEntry) recordReads {
+func (r *copyReader) planReads(entries []indexEntry) recordReads {
 	reads := recordReads{entries: entries}
 	for i := range entries {
 		entry := &entries[i]
-		if !e.isPresent(entry) {
+		if !r.packs.isPresent(entry) {
 			continue
 		}
-		if p, offset := e.getPack(entry.location.pack), entry.location.offset; p != nil {
+		if p, offset := r.packs.getPack(entry.location.pack), entry.location.offset; p != nil {
 			reads.sources = append(reads.sources, recordSource{p, i})
 			reads.ranges = append(reads.ranges, fileio.Read{Reader: p.reader, Offset: int64(offset), Length: int(entry.getRecordEnd() - offset)})
 		}

@@ -86,7 +86,7 @@ func TestMissesInTheIndexAndThePacksNeedNoBlockingRead(t *testing.T) {
 	require.NotEmpty(t, segmentPaths)
 	// A busy disk refuses direct reads, so one success suffices.
 	for _, expected := range blocks {
-		for _, p := range store.engine.listPacks() {
+		for _, p := range store.engine.packs.listPacks() {
 			evictPack(t, p)
 		}
 		for _, path := range segmentPaths {
@@ -107,9 +107,9 @@ func TestMissesInTheIndexAndThePacksNeedNoBlockingRead(t *testing.T) {
 func TestOnlyARepeatedMissFillsThePageCache(t *testing.T) {
 	store, blocks := openStoreOnDisk(t, vfs.Default), makeBlocks(0, maxReadCount)
 	putBlocks(t, store, blocks, 1)
-	entry, err := store.engine.findEntry(blocks[0].Hash)
+	entry, err := store.engine.index.findEntry(blocks[0].Hash)
 	require.NoError(t, err)
-	p := store.engine.getPack(entry.location.pack)
+	p := store.engine.packs.getPack(entry.location.pack)
 	isUncached := func() bool { return fileio.IsUncached(p.file, int64(entry.location.offset), 1) }
 	requireContent := func(expected []block.Block) {
 		index := 0
@@ -154,9 +154,9 @@ func TestDirectReadsAreCorrectWhileCompactionRemovesTheirPack(t *testing.T) {
 		garbage := makeBlocks(len(blocks)+round, 1)
 		putBlocks(t, store, garbage, 1)
 		dropBlocks(t, store, garbage, 1)
-		entry, err := store.engine.findEntry(hashes[0])
+		entry, err := store.engine.index.findEntry(hashes[0])
 		require.NoError(t, err)
-		p := store.engine.getPack(entry.location.pack)
+		p := store.engine.packs.getPack(entry.location.pack)
 		evictPack(t, p)
 		file, err := vfs.Default.Open(p.getPath())
 		require.NoError(t, err)

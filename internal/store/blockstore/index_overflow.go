@@ -6,9 +6,9 @@ const (
 	indexMarginBytes = 128 << 20
 )
 
-func (e *engine) listOverflowDirectories() (directories []string) {
-	for _, d := range e.disks {
-		if d != e.indexDisk {
+func (x *blockIndex) listOverflowDirectories() (directories []string) {
+	for _, d := range x.disks.readable {
+		if d != x.disk {
 			directories = append(directories, d.getPath(indexOverflowName))
 		}
 	}
@@ -17,16 +17,16 @@ func (e *engine) listOverflowDirectories() (directories []string) {
 
 // selectOverflowDirectory returns the directory on the disk with the most free space, once the index disk is down to its
 // share of the reserve. The index describes the blocks of all disks, so that share does not cover its growth.
-func (e *engine) selectOverflowDirectory() (directory string) {
-	if len(e.disks) == 1 {
+func (x *blockIndex) selectOverflowDirectory() (directory string) {
+	if len(x.disks.readable) == 1 {
 		return ""
 	}
-	mostBytes := e.config.getUsableSpace(e.indexDisk).AvailBytes
-	if mostBytes > e.limits.reserveBytes/uint64(len(e.disks))+indexMarginBytes {
+	mostBytes := x.config.getUsableSpace(x.disk).AvailBytes
+	if mostBytes > x.space.limits.reserveBytes/uint64(len(x.disks.readable))+indexMarginBytes {
 		return ""
 	}
-	for _, d := range e.disks {
-		if freeBytes := e.config.getUsableSpace(d).AvailBytes; d != e.indexDisk && freeBytes > mostBytes && d.getStatus().Failure == "" {
+	for _, d := range x.disks.readable {
+		if freeBytes := x.config.getUsableSpace(d).AvailBytes; d != x.disk && freeBytes > mostBytes && d.getStatus().Failure == "" {
 			directory, mostBytes = d.getPath(indexOverflowName), freeBytes
 		}
 	}

@@ -48,16 +48,3 @@ func collectHashes[T any](items []T, getHash func(*T) block.Hash) []block.Hash {
 	}
 	return hashes
 }
-
-// updateEntries locks hashes and calls update with their current entries.
-func (e *engine) updateEntries(hashes []block.Hash, update func(current []indexEntry) error) error {
-	if err := e.limitUnflushedChanges(); err != nil {
-		return err
-	}
-	defer e.hashLocks.lock(hashes)()
-	current, err := e.findEntries(hashes)
-	if err != nil {
-		return err
-	}
-	return update(current)
-}

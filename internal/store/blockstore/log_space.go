@@ -24,27 +24,27 @@ func (s *Store) MeasureSharedSpace(logBytes uint64) (SharedSpace, error) {
 		return SharedSpace{}, err
 	}
 	defer e.release()
-	for _, d := range e.disks { // A spare pack that is being created or removed would count as neither free nor spare.
+	for _, d := range e.disks.readable { // A spare pack that is being created or removed would count as neither free nor spare.
 		d.spares.resizeMutex.Lock()
 		defer d.spares.resizeMutex.Unlock()
 	}
-	tailKeepFreeBytes, diskCount := e.limits.getKeepFreeBytes(TailReserve), uint64(len(e.disks))
-	diskReserveBytes := e.limits.reserveBytes / diskCount
+	tailKeepFreeBytes, diskCount := e.space.limits.getKeepFreeBytes(TailReserve), uint64(len(e.disks.readable))
+	diskReserveBytes := e.space.limits.reserveBytes / diskCount
 	floorBytes := min(max(diskReserveBytes/3, minLogFloorBytes), maxLogFloorBytes)
 	first := s.disks[0]
 	freeBytes := e.config.getUsableSpace(first).AvailBytes
-	sharedBytes := subtractSaturating(freeBytes+e.getTailSpareBytes(first)+logBytes, diskReserveBytes)
-	space := SharedSpace{FileBytes: e.getFileBytes(), HasTailReserve: e.getAvailableBytes(tailKeepFreeBytes) > 0}
+	sharedBytes := subtractSaturating(freeBytes+e.reserves.getTailSpareBytes(first)+logBytes, diskReserveBytes)
+	space := SharedSpace{FileBytes: e.space.getFileBytes(), HasTailReserve: e.space.getAvailableBytes(tailKeepFreeBytes) > 0}
 	space.LogLimitBytes = max(floorBytes, min(sharedBytes, logBytes+subtractSaturating(freeBytes, tailKeepFreeBytes/diskCount)))
 	space.LogTargetBytes = min(max(floorBytes, sharedBytes/2), space.LogLimitBytes, logBytes+first.getUsage().AvailBytes)
-	for _, d := range e.disks {
+	for _, d := range e.disks.readable {
 		if d == first {
 			space.PoolBytes += subtractSaturating(sharedBytes, floorBytes)
 		} else {
-			space.PoolBytes += subtractSaturating(e.config.getUsableSpace(d).AvailBytes+e.getTailSpareBytes(d), diskReserveBytes)
+			space.PoolBytes += subtractSaturating(e.config.getUsableSpace(d).AvailBytes+e.reserves.getTailSpareBytes(d), diskReserveBytes)
 		}
 	}
-	space.PoolBytes = e.limitToCapacity(space.PoolBytes, e.limits.reserveBytes)
+	space.PoolBytes = e.space.limitToCapacity(space.PoolBytes, e.space.limits.reserveBytes)
 	return space, nil
 }
 
@@ -55,8 +55,8 @@ func (s *Store) ResizeSparePacks(logBytes uint64) error {
 		return err
 	}
 	defer e.release()
-	for _, d := range e.disks {
-		if diskErr := e.resizeSparePacks(d, logBytes/uint64(len(e.disks))); !isOutOfSpace(diskErr) {
+	for _, d := range e.disks.readable {
+		if diskErr := e.reserves.resizeSparePacks(d, logBytes/uint64(len(e.disks.readable))); !isOutOfSpace(diskErr) {
 			err = errors.Join(err, diskErr)
 		}
 	}

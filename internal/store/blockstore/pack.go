@@ -39,7 +39,7 @@ type pack struct {
 	// isObsolete is set before the store removes the file.
 	isObsolete atomic.Bool
 
-	// state is guarded by engine.stateMutex.
+	// state is guarded by blockIndex.stateMutex.
 	state packState
 
 	fileMutex notify.RWMutex

@@ -25,7 +25,7 @@ const (
 // that two groups share uses the page cache. No page is written both ways.
 type packWriter struct {
 	*pack
-	engine  *engine
+	set     *appenderSet
 	version uint32
 	// directWriteFile is nil if the file system has no direct I/O.
 	directWriteFile vfs.File
@@ -33,8 +33,8 @@ type packWriter struct {
 	usesAppend bool
 }
 
-func newPackWriter(e *engine, p *pack) *packWriter {
-	w := &packWriter{pack: p, engine: e, version: formatVersion}
+func newPackWriter(set *appenderSet, p *pack) *packWriter {
+	w := &packWriter{pack: p, set: set, version: formatVersion}
 	if p.file.Fd() == vfs.InvalidFd {
 		return w
 	}
@@ -61,7 +61,7 @@ func (w *packWriter) endDirectWrites() {
 // writeGroup writes and syncs the records of group, which have size bytes.
 func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
 	writeSize := maxUnsharedWriteSize
-	if w.engine.config.Scheduler.HasCommits() {
+	if w.set.config.Scheduler.HasCommits() {
 		writeSize = maxWriteSize
 	}
 	memory := fileio.GetDirectBuffer(fileio.Alignment + fileHeaderSize + min(int(size), writeSize+recordHeaderSize+maxPayloadSize))
@@ -70,7 +70,7 @@ func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
 	startOffset := w.size.Load()
 	pending := memory.Bytes[startOffset%fileio.Alignment:][:0]
 	if startOffset == 0 {
-		pending = appendFileHeader(pending, *w.engine.label.Load(), w.version)
+		pending = appendFileHeader(pending, *w.set.disks.label.Load(), w.version)
 	}
 	for _, request := range group {
 		var parts [][]byte
@@ -95,7 +95,7 @@ func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
 		return err
 	}
 	if err := w.checkAppendedSize(); err != nil {
-		w.engine.fail(err)
+		w.set.fail(err)
 		return err
 	}
 	// Most blocks are not read for hours, and caching them would evict the pages of other programs.
@@ -149,12 +149,12 @@ func (w *packWriter) appendBytes(file vfs.File, data []byte) error {
 		return nil
 	}
 	if err := w.checkFile(); err != nil {
-		w.engine.fail(err)
+		w.set.fail(err)
 		return err
 	}
 	written, err := file.WriteAt(data, int64(w.size.Load()))
 	w.size.Add(uint32(written))
-	w.engine.packBytes.Add(int64(written))
-	w.engine.metrics.writtenBytes.Add(float64(written))
+	w.set.packs.totalBytes.Add(int64(written))
+	w.set.metrics.writtenBytes.Add(float64(written))
 	return err
 }

@@ -43,7 +43,7 @@ func TestTornGroupLeavesSyncedRecordsAndIndexesNoWrongBlock(t *testing.T) {
 		config, syncedCount := Config{FS: vfs.NewMem(), Directories: []string{"/disk0"}, PackBytes: 4 << 20}, 1+random.IntN(2*minRunCount)
 		store := openStore(t, config)
 		require.NoError(t, store.Put(t.Context(), blocks[:syncedCount], 1, PutOptions{}))
-		active := store.engine.listPacks()[0]
+		active := store.engine.packs.listPacks()[0]
 		syncedSize := int(active.size.Load())
 		require.NoError(t, store.Put(t.Context(), blocks[syncedCount:], 1, PutOptions{}))
 		require.NoError(t, store.Close())

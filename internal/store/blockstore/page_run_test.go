@@ -60,11 +60,11 @@ func TestStoreAlignsThePagesOfIncompressibleBlocks(t *testing.T) {
 	store, blocks := openStore(t, makeConfig(vfs.NewMem())), makeIncompressibleBlocks(rand.NewChaCha8([32]byte{}), minRunCount)
 	require.NoError(t, store.Put(t.Context(), blocks, 1, PutOptions{}))
 	for _, stored := range blocks {
-		entry, err := store.engine.findEntry(stored.Hash)
+		entry, err := store.engine.index.findEntry(stored.Hash)
 		require.NoError(t, err)
-		read := store.engine.planReads([]indexEntry{entry}).ranges[0]
+		read := store.engine.reader.planReads([]indexEntry{entry}).ranges[0]
 		require.True(t, read.Offset%block.Size == 0 && read.Length == block.Size)
-		require.EqualValues(t, formatVersion, readFile(t, store.config.FS, store.engine.getPack(entry.location.pack).getPath())[8])
+		require.EqualValues(t, formatVersion, readFile(t, store.config.FS, store.engine.packs.getPack(entry.location.pack).getPath())[8])
 	}
 	rebuildIndex(t, store)
 	require.NoError(t, checkBlocks(store, blocks, 1))
@@ -76,7 +76,7 @@ func TestIntactPagesOutliveTheirHeaders(t *testing.T) {
 		store, blocks := openStore(t, makeConfig(vfs.NewMem())), makeIncompressibleBlocks(rand.NewChaCha8([32]byte{}), minRunCount)
 		require.NoError(t, store.Put(t.Context(), blocks, 1, PutOptions{}))
 		for index := range 10 {
-			flipBit(t, store.config.FS, store.engine.listPacks()[0].getPath(), fileHeaderSize+index*pageHeaderSize)
+			flipBit(t, store.config.FS, store.engine.packs.listPacks()[0].getPath(), fileHeaderSize+index*pageHeaderSize)
 		}
 		corruptRecord(t, store, blocks[1].Hash, 100)
 		dropBlocks(t, store, blocks[:1], 1)

@@ -79,10 +79,10 @@ func (s *Store) putItems(ctx context.Context, items []putItem, options PutOption
 	items = mergeDuplicates(items)
 	var highestStamp id.Generation
 	for i := range items {
-		items[i].Stamp = max(items[i].Stamp, e.minimumStamp)
+		items[i].Stamp = max(items[i].Stamp, e.index.minimumStamp)
 		highestStamp = max(highestStamp, items[i].Stamp)
 	}
-	if err := e.raiseLabels(fileHeader{highestStamp: highestStamp}); err != nil {
+	if err := e.disks.raiseLabels(fileHeader{highestStamp: highestStamp}); err != nil {
 		return nil, err
 	}
 	for batch := range slices.Chunk(items, maxBatchCount) {
@@ -90,7 +90,7 @@ func (s *Store) putItems(ctx context.Context, items []putItem, options PutOption
 			return nil, err
 		}
 		hashes := collectHashes(batch, func(item *putItem) block.Hash { return item.Hash })
-		err := e.updateEntries(hashes, func(current []indexEntry) error {
+		err := e.updater.updateEntries(hashes, func(current []indexEntry) error {
 			batchMissing, err := e.putBatch(batch, current, options)
 			missing = append(missing, batchMissing...)
 			return err
@@ -118,7 +118,7 @@ func mergeDuplicates(items []putItem) []putItem {
 
 // putBatch writes what current lacks. The caller holds the hash locks.
 func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOptions) (missing []block.Hash, err error) {
-	states, err := e.checkCopies(items, current)
+	states, err := e.reader.checkCopies(items, current)
 	if err != nil {
 		return nil, err
 	}
@@ -148,8 +148,8 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 	if storedCount == 0 && options.Reserve < IndexReserve {
 		options.Reserve = IndexReserve
 	}
-	e.discardEntries(corrupt)
-	if err := e.commitChanges(records, changes, e.getReserveAccess(options.Reserve)); err != nil {
+	e.updater.discardEntries(corrupt)
+	if err := e.updater.commitChanges(records, changes, e.reserves.getReserveAccess(options.Reserve)); err != nil {
 		return nil, err
 	}
 	e.metrics.storedBlocks.Add(float64(storedCount))
@@ -167,13 +167,13 @@ const (
 )
 
 // checkCopies returns the state of each item's stored copy.
-func (e *engine) checkCopies(items []putItem, current []indexEntry) ([]copyState, error) {
+func (r *copyReader) checkCopies(items []putItem, current []indexEntry) ([]copyState, error) {
 	states := make([]copyState, len(items))
 	for first := 0; first < len(items); first += maxReadCount {
-		err := e.visitPayloads(current[first:min(first+maxReadCount, len(items))], func(index int, payload block.Encoded) (err error) {
+		err := r.visitPayloads(current[first:min(first+maxReadCount, len(items))], func(index int, payload block.Encoded) (err error) {
 			index += first
 			if current[index].exists() {
-				states[index], err = e.checkCopy(&items[index], &current[index], payload)
+				states[index], err = r.checkCopy(&items[index], &current[index], payload)
 			}
 			return err
 		})
@@ -185,7 +185,7 @@ func (e *engine) checkCopies(items []putItem, current []indexEntry) ([]copyState
 }
 
 // checkCopy repeats the read if payload is nil, to distinguish a corrupt record from a failed disk.
-func (e *engine) checkCopy(item *putItem, entry *indexEntry, payload block.Encoded) (_ copyState, err error) {
+func (r *copyReader) checkCopy(item *putItem, entry *indexEntry, payload block.Encoded) (_ copyState, err error) {
 	verify := func(stored block.Encoded) error {
 		if bytes.Equal(stored, item.payload) {
 			return nil
@@ -195,7 +195,7 @@ func (e *engine) checkCopy(item *putItem, entry *indexEntry, payload block.Encod
 	if payload != nil {
 		err = verify(payload)
 	} else {
-		err = e.readPayload(entry, verify)
+		err = r.readPayload(entry, verify)
 	}
 	switch {
 	case err == nil, errors.Is(err, block.ErrCorrupt) && defect.IsEnabled(defect.TrustStoredCopy):

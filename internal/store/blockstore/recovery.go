@@ -14,6 +14,12 @@ import (
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
+// recovery builds the state of a new engine from its disks.
+type recovery struct {
+	*engine
+	serial *serialState
+}
+
 // diskContents is what recovery finds on one disk.
 type diskContents struct {
 	packs              []*pack
@@ -30,83 +36,58 @@ type storeContents struct {
 }
 
 // recoverState brings the index up to date with the packs. It runs before any other use of the engine.
-func (e *engine) recoverState(discardIndex bool) error {
+func (r *recovery) recoverState(discardIndex bool) error {
 	var metadata checkpointMetadata
-	found, err := e.loadDisks()
+	found, err := r.loadDisks()
 	if err == nil {
-		e.serial.loadOnce.Do(func() { e.serial.initial, e.serial.wasLeftOpen = readLowestSerial(e.disks) })
-		e.limits = computeSpaceLimits(e.config, e.disks)
-		metadata, err = e.openIndex(found.indexDisks, discardIndex)
+		r.serial.loadOnce.Do(func() { r.serial.initial, r.serial.wasLeftOpen = readLowestSerial(r.disks.readable) })
+		r.space.limits = computeSpaceLimits(r.config, r.disks.readable)
+		metadata, err = r.openIndex(found.indexDisks, discardIndex)
 	}
 	if err == nil {
-		err = e.matchPacks(found.packs, metadata.Packs)
+		err = r.matchPacks(found.packs, metadata.Packs)
 	}
 	if err != nil {
 		return errors.Join(err, closePacks(found.packs))
 	}
 	// A removed or emptied disk may have had packs that are newer than the checkpoint.
-	e.recoveredWithLoss = e.recoveredWithLoss || len(found.labels) < metadata.DiskCount
-	for _, p := range e.listPacks() {
-		if err := e.replayPack(p); err != nil {
+	r.checkpoints.recoveredWithLoss = r.checkpoints.recoveredWithLoss || len(found.labels) < metadata.DiskCount
+	for _, p := range r.packs.listPacks() {
+		if err := r.replayPack(p); err != nil {
 			return err
 		}
 	}
 	// Only a current index reveals a missing pack. A new store has neither a label nor a pack.
-	e.recoveredWithLoss = e.recoveredWithLoss || len(found.labels)+len(found.packs) > 0 && e.isIndexOutdated(metadata)
-	e.restoreStamps(metadata)
-	e.isReplayed = true
-	e.resumeSparePacks()
-	err = e.retryWithReserveFiles(func() error { return e.writeCheckpoint(e.lifetime.Err) })
-	notify.Send(e.reserveSignal)
+	r.checkpoints.recoveredWithLoss = r.checkpoints.recoveredWithLoss || len(found.labels)+len(found.packs) > 0 && r.isIndexOutdated(metadata)
+	r.restoreStamps(metadata)
+	r.checkpoints.isReplayed = true
+	r.resumeSparePacks()
+	err = r.reserves.retryWithReserveFiles(func() error { return r.checkpoints.writeCheckpoint(r.lifetime.Err) })
+	notify.Send(r.reserves.resizeSignal)
 	if err == nil {
-		e.repairLabels(found.labels)
-	} else if errors.Is(err, ErrFull) && e.minimumStamp == metadata.MinimumStamp {
+		r.disks.repairLabels(found.labels)
+	} else if errors.Is(err, ErrFull) && r.index.minimumStamp == metadata.MinimumStamp {
 		// The next recovery can repeat this one, so a full disk need not prevent reads.
-		e.config.Logger.Warn("opened the block store without an index checkpoint", "error", err)
+		r.config.Logger.Warn("opened the block store without an index checkpoint", "error", err)
 		return nil
 	}
 	return err
 }
 
-// verifyIndex reads every page of the index.
-func (e *engine) verifyIndex() error {
-	cursor, err := e.openCursor(AllHashes)
-	if err != nil {
-		return err
-	}
-	return e.consumeCursor(cursor, func(indexEntry) bool { return e.lifetime.Err() == nil })
-}
-
-// repairLabels writes the labels that are missing, corrupt or outdated. It follows the
-// checkpoint, because a missing label is the only evidence of an emptied disk.
-func (e *engine) repairLabels(found map[*disk]fileHeader) {
-	for _, d := range e.disks {
-		label, exists := found[d]
-		d.hasLabel.Store(true)
-		if exists && label == *e.label.Load() {
-			continue
-		}
-		if err := d.writeLabel(*e.label.Load()); err != nil {
-			d.hasLabel.Store(exists)
-			e.config.Logger.Warn("disk label was not written", "error", e.recordWriteFailure(d, err))
-		}
-	}
-}
-
 // restoreStamps raises every stamp if a stamp record may be lost. Compaction discards
 // stamp records, so packs with a new or outdated index give only lower bounds.
 // A higher stamp is always safe: it postpones a deletion by one GC cycle.
-func (e *engine) restoreStamps(metadata checkpointMetadata) {
-	label := e.label.Load()
+func (r *recovery) restoreStamps(metadata checkpointMetadata) {
+	label := r.disks.label.Load()
 	label.merge(fileHeader{highestStamp: metadata.HighestStamp})
-	e.checkpointNumber, e.minimumStamp = max(metadata.Number, label.checkpointNumber), metadata.MinimumStamp
-	if (e.isIndexOutdated(metadata) || e.recoveredWithLoss) && !defect.IsEnabled(defect.RebuildLowersStamps) {
-		e.minimumStamp = max(e.minimumStamp, label.highestStamp)
+	r.checkpoints.number, r.index.minimumStamp = max(metadata.Number, label.checkpointNumber), metadata.MinimumStamp
+	if (r.isIndexOutdated(metadata) || r.checkpoints.recoveredWithLoss) && !defect.IsEnabled(defect.RebuildLowersStamps) {
+		r.index.minimumStamp = max(r.index.minimumStamp, label.highestStamp)
 	}
 }
 
-func (e *engine) isIndexOutdated(metadata checkpointMetadata) bool {
-	return metadata.Number < max(e.label.Load().checkpointNumber, 1)
+func (r *recovery) isIndexOutdated(metadata checkpointMetadata) bool {
+	return metadata.Number < max(r.disks.label.Load().checkpointNumber, 1)
 }
 
 func closePacks(packs []*pack) (err error) {
@@ -116,12 +97,12 @@ func closePacks(packs []*pack) (err error) {
 	return err
 }
 
-// loadDisks opens all packs and reduces e.disks to the readable disks.
-func (e *engine) loadDisks() (storeContents, error) {
+// loadDisks opens all packs and removes the unreadable disks from r.disks.
+func (r *recovery) loadDisks() (storeContents, error) {
 	found := storeContents{labels: map[*disk]fileHeader{}}
 	var readable []*disk
 	var failures []error
-	for _, d := range e.disks {
+	for _, d := range r.disks.readable {
 		var contents diskContents
 		if err := contents.load(d); err != nil {
 			err = errors.Join(err, closePacks(contents.packs))
@@ -129,8 +110,8 @@ func (e *engine) loadDisks() (storeContents, error) {
 				return found, fmt.Errorf("%s: %w", d.directory, err)
 			}
 			d.setReadFailure(err)
-			e.config.Logger.Error("continuing without an unreadable disk", "directory", d.directory, "error", err)
-			e.recoveredWithLoss = true
+			r.config.Logger.Error("continuing without an unreadable disk", "directory", d.directory, "error", err)
+			r.checkpoints.recoveredWithLoss = true
 			failures = append(failures, fmt.Errorf("%s: %w", d.directory, err))
 			continue
 		}
@@ -141,9 +122,9 @@ func (e *engine) loadDisks() (storeContents, error) {
 		if contents.hasIndex {
 			found.indexDisks = append(found.indexDisks, d)
 		}
-		e.label.Load().merge(contents.header)
+		r.disks.label.Load().merge(contents.header)
 	}
-	if e.disks = readable; len(readable) == 0 {
+	if r.disks.readable = readable; len(readable) == 0 {
 		return found, fmt.Errorf("no disk is readable: %w", errors.Join(failures...))
 	}
 	return found, nil
@@ -198,40 +179,40 @@ func (c *diskContents) openPack(p *pack) (err error) {
 
 // openIndex opens the existing index, or creates one. Two indexes mean that a
 // failed disk has returned; neither is then known to be the newer one.
-func (e *engine) openIndex(indexDisks []*disk, discard bool) (checkpointMetadata, error) {
+func (r *recovery) openIndex(indexDisks []*disk, discard bool) (checkpointMetadata, error) {
 	if len(indexDisks) == 1 && !discard {
-		e.indexDisk = indexDisks[0]
+		r.index.disk = indexDisks[0]
 	} else {
 		for _, d := range indexDisks {
 			if err := errors.Join(d.fs.RemoveAll(d.getPath(indexName)), fileio.SyncDirectory(d.fs, d.directory)); err != nil {
 				return checkpointMetadata{}, d.markUnreadable(err)
 			}
 		}
-		e.indexDisk = e.rankDisks(0)[0]
+		r.index.disk = r.disks.rankDisks(0)[0]
 	}
-	path := e.indexDisk.getPath(indexName)
+	path := r.index.disk.getPath(indexName)
 	index, metadata, err := hashindex.Open(hashindex.Config{
-		FS: e.indexDisk.fs, Directory: path, OverflowDirectories: e.listOverflowDirectories(), SelectOverflow: e.selectOverflowDirectory,
+		FS: r.index.disk.fs, Directory: path, OverflowDirectories: r.index.listOverflowDirectories(), SelectOverflow: r.index.selectOverflowDirectory,
 	})
 	switch {
 	case err == nil:
-		e.index = index
+		r.index.table = index
 		return parseCheckpointMetadata(metadata)
 	case errors.Is(err, hashindex.ErrUnknownVersion):
 		err = fmt.Errorf("%w: %w", ErrUnknownVersion, err)
 	case isDiskFault(err) && discard:
-		err = e.indexDisk.markUnreadable(err)
+		err = r.index.disk.markUnreadable(err)
 	case isDiskFault(err) && !errors.Is(err, hashindex.ErrCorrupt):
 		err = fmt.Errorf("%w: %w", errIndexFault, err)
 	}
 	return checkpointMetadata{}, fmt.Errorf("open %s: %w", path, err)
 }
 
-// matchPacks fills e.packs from the files that were found and the packs that the index references.
-func (e *engine) matchPacks(found []*pack, indexed []indexedPack) error {
+// matchPacks fills r.packs.byID from the files that were found and the packs that the index references.
+func (r *recovery) matchPacks(found []*pack, indexed []indexedPack) error {
 	var lastIndexedID packID
 	for _, p := range indexed {
-		e.addPack(&pack{id: p.ID, salt: p.Salt, state: packState{p.IndexedSize, p.ReferencedSize, Totals{p.BlockCount, p.ContentBytes, p.StoredBytes}}})
+		r.packs.addPack(&pack{id: p.ID, salt: p.Salt, state: packState{p.IndexedSize, p.ReferencedSize, Totals{p.BlockCount, p.ContentBytes, p.StoredBytes}}})
 		lastIndexedID = max(lastIndexedID, p.ID)
 	}
 	lastID := lastIndexedID
@@ -239,15 +220,15 @@ func (e *engine) matchPacks(found []*pack, indexed []indexedPack) error {
 		lastID = max(lastID, p.id)
 	}
 	for _, p := range found {
-		known := e.getPack(p.id)
+		known := r.packs.getPack(p.id)
 		if known != nil && known.salt == p.salt && known.disk == nil {
 			p.state = known.state
-			e.addPack(p)
+			r.packs.addPack(p)
 			continue
 		}
 		if p.id <= lastIndexedID {
 			// The pack was on a disk that was missing, and the index has forgotten its stamps.
-			e.recoveredWithLoss = true
+			r.checkpoints.recoveredWithLoss = true
 		}
 		if known != nil {
 			oldPath := p.getPath()
@@ -257,27 +238,27 @@ func (e *engine) matchPacks(found []*pack, indexed []indexedPack) error {
 				return p.disk.markUnreadable(err)
 			}
 		}
-		e.addPack(p)
+		r.packs.addPack(p)
 	}
-	e.appenders = newAppenderSet(e, lastID)
-	e.findTruncatedPacks()
+	r.appenders.createAppenders(lastID)
+	r.findTruncatedPacks()
 	return nil
 }
 
-// findTruncatedPacks fills e.truncatedSizes. If such a pack returns after some of
+// findTruncatedPacks fills r.packs.truncatedSizes. If such a pack returns after some of
 // its entries were discarded, it is replayed from its start.
-func (e *engine) findTruncatedPacks() {
-	for _, p := range e.packs {
+func (r *recovery) findTruncatedPacks() {
+	for _, p := range r.packs.byID {
 		if size := p.size.Load(); p.disk == nil || size < max(p.state.indexedSize, p.state.referencedSize) {
-			e.truncatedSizes[p.id] = size
-			e.recoveredWithLoss = e.recoveredWithLoss || p.state.live.BlockCount > 0
+			r.packs.truncatedSizes[p.id] = size
+			r.checkpoints.recoveredWithLoss = r.checkpoints.recoveredWithLoss || p.state.live.BlockCount > 0
 			p.state.indexedSize = 0
 		}
 	}
 }
 
 // replayPack adds the records after the pack's checkpoint to the index.
-func (e *engine) replayPack(p *pack) error {
+func (r *recovery) replayPack(p *pack) error {
 	scanner := newPackScanner(p, p.state.indexedSize)
 	if scanner.isDone() {
 		return nil
@@ -291,18 +272,18 @@ func (e *engine) replayPack(p *pack) error {
 	for !scanner.isDone() {
 		records, err := scanner.readChunk()
 		if err == nil {
-			err = e.replayRecords(records)
+			err = r.replayRecords(records)
 		}
-		if err := errors.Join(err, context.Cause(e.lifetime)); err != nil {
+		if err := errors.Join(err, context.Cause(r.lifetime)); err != nil {
 			return err
 		}
 	}
 	if scanner.skippedBytes > 0 {
-		e.config.Logger.Warn("skipped torn or corrupt records", "pack", p.getPath(), "bytes", scanner.skippedBytes)
-		e.recoveredWithLoss = true
+		r.config.Logger.Warn("skipped torn or corrupt records", "pack", p.getPath(), "bytes", scanner.skippedBytes)
+		r.checkpoints.recoveredWithLoss = true
 	}
 	if scanner.unreadableOffset != 0 {
-		e.skippedSectors[p], e.recoveredWithLoss = scanner.unreadableOffset, true
+		r.packs.skippedSectors[p], r.checkpoints.recoveredWithLoss = scanner.unreadableOffset, true
 		return nil // The next recovery replays the same range.
 	}
 	p.state.indexedSize = p.size.Load() // An interrupted rebuild continues after this pack.
@@ -310,32 +291,32 @@ func (e *engine) replayPack(p *pack) error {
 }
 
 // replayRecords is idempotent: it keeps the highest stamp and the last intact copy of each block.
-func (e *engine) replayRecords(records []scannedRecord) error {
-	entries, err := e.findEntries(collectHashes(records, func(r *scannedRecord) block.Hash { return r.hash }))
+func (r *recovery) replayRecords(records []scannedRecord) error {
+	entries, err := r.index.findEntries(collectHashes(records, func(scanned *scannedRecord) block.Hash { return scanned.hash }))
 	if err != nil {
 		return err
 	}
 	latest := make(map[block.Hash]indexEntry, len(records))
 	changes := make([]indexChange, 0, len(records))
-	for i, r := range records {
-		before, isRepeated := latest[r.hash]
+	for i, scanned := range records {
+		before, isRepeated := latest[scanned.hash]
 		if !isRepeated {
 			before = entries[i]
 		}
 		after := before
-		if len(r.payload) > 0 {
-			if described, err := describeBlock(r.hash, r.payload); err == nil && r.isPayloadIntact() {
-				after = indexEntry{Entry: described, location: r.location}
+		if len(scanned.payload) > 0 {
+			if described, err := describeBlock(scanned.hash, scanned.payload); err == nil && scanned.isPayloadIntact() {
+				after = indexEntry{Entry: described, location: scanned.location}
 			} else {
-				e.recoveredWithLoss = true
+				r.checkpoints.recoveredWithLoss = true
 			}
 		}
-		e.label.Load().merge(fileHeader{highestStamp: r.stamp})
-		if after.Stamp = max(before.Stamp, r.stamp); after.exists() && after != before {
-			latest[r.hash] = after
+		r.disks.label.Load().merge(fileHeader{highestStamp: scanned.stamp})
+		if after.Stamp = max(before.Stamp, scanned.stamp); after.exists() && after != before {
+			latest[scanned.hash] = after
 			changes = append(changes, indexChange{before, after})
 		}
 	}
-	e.applyChanges(changes)
-	return e.limitUnflushedChanges()
+	r.index.applyChanges(changes)
+	return r.checkpoints.limitUnflushedChanges()
 }

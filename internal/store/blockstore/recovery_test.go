@@ -17,7 +17,7 @@ func TestEmptiedOrRemovedDiskDoesNotLowerStamps(t *testing.T) {
 			fs := vfs.NewCrashableMem()
 			store, blocks := openStore(t, makeConfig(fs, "/disk1")), makeBlocks(0, 8)
 			putBlocks(t, store, blocks, 1)
-			store.engine.appenders.sealPacks(store.engine.listPacks())
+			store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 			putBlocks(t, store, blocks, 7)
 			require.Len(t, listFiles(t, fs, "/disk1", ".pack"), 1)
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
@@ -31,7 +31,7 @@ func TestCorruptLabelIsRepairedBeforeLaterRebuild(t *testing.T) {
 	fs := vfs.NewMem()
 	store, blocks := openStore(t, makeConfig(fs)), makeBlocks(0, 8)
 	putBlocks(t, store, blocks, 1)
-	store.engine.appenders.sealPacks(store.engine.listPacks())
+	store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 	putBlocks(t, store, blocks, 7)
 	require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
 	require.NoError(t, store.Close())
@@ -86,7 +86,7 @@ func TestInterruptedRebuildStillRaisesStamps(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	store, blocks := openStore(t, makeConfig(fs)), makeBlocks(0, 100)
 	putBlocks(t, store, blocks, 1)
-	store.engine.appenders.sealPacks(store.engine.listPacks())
+	store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 	putBlocks(t, store, blocks, 7)
 	require.NoError(t, errors.Join(store.Compact(t.Context()), store.Close(), fs.RemoveAll("/disk0/"+indexName)))
 

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
@@ -13,29 +14,27 @@ const (
 	reserveName = "RESERVE"
 	// A reserve file holds one compacted pack and an index checkpoint.
 	packsPerReserveFile = 2
-	// A pack grows to 1/minPackCount of the store, so the reserve files cost at most 1/32.
-	minPackCount = 64
-	minPackBytes = 4 << 20
 )
 
-// getScaledPackBytes returns the pack size that is proportional to the stored data.
-func (e *engine) getScaledPackBytes() uint64 {
-	return min(uint64(e.packBytes.Load())/minPackCount/uint64(len(e.disks)), e.limits.packBytes)
-}
-
-// getPackLimit returns the size at which an active pack is sealed.
-func (e *engine) getPackLimit() uint64 {
-	return max(e.getScaledPackBytes(), min(minPackBytes, e.limits.packBytes))
+// reserveKeeper keeps space allocated that another program cannot take: the reserve files and the spare packs.
+type reserveKeeper struct {
+	*lifecycle
+	disks *diskSet
+	packs *packSet
+	space *spaceMeter
+	// compactionLock is held by the one task that may use the reserve files or remove packs, or that scrubs a pack.
+	compactionLock *semaphore.Weighted
+	resizeSignal   chan struct{}
 }
 
 // resizeReserveFiles allocates space that another program cannot take from compaction.
-func (e *engine) resizeReserveFiles(*backgroundTask) (err error) {
-	if !e.compactionLock.TryAcquire(1) {
+func (k *reserveKeeper) resizeReserveFiles(*backgroundTask) (err error) {
+	if !k.compactionLock.TryAcquire(1) {
 		return nil // A compaction may be using that space. The next pack repeats the signal.
 	}
-	defer e.compactionLock.Release(1)
-	for _, d := range e.disks {
-		if diskErr := d.resizeReserveFile(packsPerReserveFile * e.getScaledPackBytes()); !isOutOfSpace(diskErr) {
+	defer k.compactionLock.Release(1)
+	for _, d := range k.disks.readable {
+		if diskErr := d.resizeReserveFile(packsPerReserveFile * k.space.getScaledPackBytes()); !isOutOfSpace(diskErr) {
 			err = errors.Join(err, diskErr)
 		}
 	}
@@ -44,14 +43,14 @@ func (e *engine) resizeReserveFiles(*backgroundTask) (err error) {
 
 // retryWithReserveFiles repeats write after ErrFull, with the space of the reserve
 // files. The caller holds compactionLock, or is the recovery.
-func (e *engine) retryWithReserveFiles(write func() error) error {
+func (k *reserveKeeper) retryWithReserveFiles(write func() error) error {
 	err := write()
 	if !errors.Is(err, ErrFull) {
 		return err
 	}
-	for _, d := range e.disks {
+	for _, d := range k.disks.readable {
 		// The reserve file of a small store is smaller than a pack.
-		if removeError := errors.Join(e.releaseSparePack(d), d.removeReserveFile()); removeError != nil {
+		if removeError := errors.Join(k.releaseSparePack(d), d.removeReserveFile()); removeError != nil {
 			return errors.Join(err, removeError)
 		}
 	}

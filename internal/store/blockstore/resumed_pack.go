@@ -14,18 +14,18 @@ const maxResumeFreeBytes = 16 * sparePackBytes
 
 // resumeSparePacks makes the newest pack of each full disk active again, if it is a partly used
 // spare pack. Each restart would otherwise use up another. It follows a complete replay without loss.
-func (e *engine) resumeSparePacks() {
-	if e.recoveredWithLoss || len(e.truncatedSizes) > 0 {
+func (r *recovery) resumeSparePacks() {
+	if r.checkpoints.recoveredWithLoss || len(r.packs.truncatedSizes) > 0 {
 		return
 	}
-	packs := e.listPacks()
-	for index, d := range e.disks {
+	packs := r.packs.listPacks()
+	for index, d := range r.disks.readable {
 		for _, p := range slices.Backward(packs) {
 			if p.disk != d {
 				continue
 			}
 			if p.isPartlyUsedSpare() && d.getUsage().AvailBytes < maxResumeFreeBytes {
-				e.appenders.appenders[index].resumePack(p)
+				r.appenders.appenders[index].resumePack(p)
 			}
 			break
 		}
@@ -48,7 +48,7 @@ func (a *appender) resumePack(p *pack) {
 	fileio.DisableReadahead(file)
 	p.file, p.reader = file, fileio.NewAsyncReader(p.disk.fs, p.getPath(), file)
 	p.allocatedBytes.Store(sparePackBytes)
-	a.active, a.writer = p, newPackWriter(a.engine, p)
+	a.active, a.writer = p, newPackWriter(a.set, p)
 	a.writer.version = denseFormatVersion // The header may have either version.
 	a.newestPackID.Store(uint32(p.id))
 }

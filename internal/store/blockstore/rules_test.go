@@ -36,7 +36,7 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 		return checkBlocks(store, blocks, 1)
 	},
 	defect.RebuildLowersStamps: func(t *testing.T, _ *vfs.MemFS, store *Store, blocks []block.Block) error {
-		store.engine.appenders.sealPacks(store.engine.listPacks())
+		store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 		putBlocks(t, store, blocks, 7)
 		require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
 		rebuildIndex(t, store)
@@ -58,7 +58,7 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 		return errors.Join(store.Verify(blocks[0].Hash), checkBlocks(store, blocks[:1], 1))
 	},
 	defect.RemovePackBeforeCheckpoint: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {
-		store.engine.appenders.sealPacks(store.engine.listPacks())
+		store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 		putBlocks(t, store, blocks, 7)
 		require.NoError(t, store.Compact(t.Context()))
 		return checkBlocks(openAfterPowerLoss(t, fs), blocks, 7)

@@ -9,6 +9,16 @@ import (
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
+// scrubber verifies packs, and replaces the records that a rebuild of the index would not find.
+type scrubber struct {
+	*lifecycle
+	packs    *packSet
+	reserves *reserveKeeper
+	index    *blockIndex
+	updater  *entryUpdater
+	reader   *copyReader
+}
+
 // Scrub reads every pack sequentially from the disk, verifies each block
 // against its hash, and discards the corrupt copies.
 func (s *Store) Scrub(ctx context.Context) (ScrubResult, error) {
@@ -23,21 +33,21 @@ func (s *Store) ScrubUrgently(ctx context.Context) (ScrubResult, error) {
 func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result ScrubResult, err error) {
 	overflowCount := s.unreadable.overflowCount.Load()
 	err = s.runTaskWithFloor(ctx, getFloor, func(e *engine, task *backgroundTask) error {
-		for _, d := range e.disks { // A disk without packs can fail too.
-			if err := e.probeDisk(d); err != nil {
+		for _, d := range e.disks.readable { // A disk without packs can fail too.
+			if err := e.disks.probeDisk(d); err != nil {
 				return err
 			}
 		}
 		// The barrier excludes a new pack that the appender would remove after a failed first write.
-		e.checkpointBarrier.Lock()
-		packs := e.listPacks()
-		e.checkpointBarrier.Unlock()
+		e.checkpoints.barrier.Lock()
+		packs := e.packs.listPacks()
+		e.checkpoints.barrier.Unlock()
 		// In a fixed order, a node that restarts often would never reach the last packs.
 		rand.Shuffle(len(packs), func(i, j int) { packs[i], packs[j] = packs[j], packs[i] })
 		var damaged []*pack
 		scannedPages := map[packID][]uint32{}
 		for _, p := range packs {
-			pageOffsets, isDamaged, err := e.scrubPack(task, p, &result)
+			pageOffsets, isDamaged, err := e.scrubber.scrubPack(task, p, &result)
 			if err != nil {
 				return err
 			}
@@ -45,7 +55,7 @@ func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result
 				damaged, scannedPages[p.id] = append(damaged, p), pageOffsets
 			}
 		}
-		return e.resolveReferences(task, damaged, scannedPages, &result)
+		return e.scrubber.resolveReferences(task, damaged, scannedPages, &result)
 	})
 	if err == nil {
 		s.unreadable.scrubbedOverflowCount.Store(overflowCount)
@@ -55,13 +65,13 @@ func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result
 
 // resolveReferences verifies every copy that the index has in damaged packs. It writes a new record for
 // each intact page that scannedPages lacks, because a rebuild of the index would not find it.
-func (e *engine) resolveReferences(task *backgroundTask, damaged []*pack, scannedPages map[packID][]uint32, result *ScrubResult) error {
+func (s *scrubber) resolveReferences(task *backgroundTask, damaged []*pack, scannedPages map[packID][]uint32, result *ScrubResult) error {
 	getHash := func(entry *indexEntry) block.Hash { return entry.Hash }
-	return e.visitReferences(task, damaged, func(entries []indexEntry) error {
-		if err := e.discardCorruptCopies(collectHashes(entries, getHash), result); err != nil {
+	return s.index.visitReferences(task, damaged, func(entries []indexEntry) error {
+		if err := s.discardCorruptCopies(collectHashes(entries, getHash), result); err != nil {
 			return err
 		}
-		return e.relocatePages(collectHashes(slices.DeleteFunc(entries, func(entry indexEntry) bool {
+		return s.relocatePages(collectHashes(slices.DeleteFunc(entries, func(entry indexEntry) bool {
 			_, isScanned := slices.BinarySearch(scannedPages[entry.location.pack], entry.location.offset)
 			return isScanned || !entry.location.isPage
 		}), getHash))
@@ -69,41 +79,41 @@ func (e *engine) resolveReferences(task *backgroundTask, damaged []*pack, scanne
 }
 
 // relocatePages is relocateRecords for blocks that only the index describes.
-func (e *engine) relocatePages(hashes []block.Hash) error {
+func (s *scrubber) relocatePages(hashes []block.Hash) error {
 	if len(hashes) == 0 {
 		return nil
 	}
-	return e.updateEntries(hashes, func(current []indexEntry) error {
+	return s.updater.updateEntries(hashes, func(current []indexEntry) error {
 		var records []record
 		var changes []indexChange
-		_ = e.visitPayloads(current, func(index int, payload block.Encoded) error { // It returns only errors of this function.
+		_ = s.reader.visitPayloads(current, func(index int, payload block.Encoded) error { // It returns only errors of this function.
 			if entry := current[index]; payload != nil && verifyPayload(entry.Hash, payload) == nil {
 				records, changes = append(records, newRecord(entry.Hash, entry.Stamp, slices.Clone(payload))), append(changes, indexChange{entry, entry})
 			}
 			return nil
 		})
-		return e.commitChanges(records, changes, compactionAccess)
+		return s.updater.commitChanges(records, changes, compactionAccess)
 	})
 }
 
 // scrubPack returns the offsets of the pages in the runs of p, and whether it has bytes that it cannot attribute to a hash.
-func (e *engine) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (pageOffsets []uint32, isDamaged bool, err error) {
-	if e.compactionLock.Acquire(task.ctx, 1) != nil {
+func (s *scrubber) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (pageOffsets []uint32, isDamaged bool, err error) {
+	if s.reserves.compactionLock.Acquire(task.ctx, 1) != nil {
 		return nil, false, context.Cause(task.ctx)
 	}
-	defer e.compactionLock.Release(1)
-	if p.disk == nil || e.getPack(p.id) != p {
+	defer s.reserves.compactionLock.Release(1)
+	if p.disk == nil || s.packs.getPack(p.id) != p {
 		return nil, false, nil
 	}
 	// The open descriptor would hide the deletion of the file until the next start.
 	if _, err := p.disk.fs.Stat(p.getPath()); err != nil {
-		e.fail(err)
-		return nil, false, context.Cause(e.lifetime)
+		s.fail(err)
+		return nil, false, context.Cause(s.lifetime)
 	}
 	// Without direct I/O, a scrub would otherwise verify the page cache, and displace the index from it.
 	fileio.EvictRange(p.file, 0, 0)
 	defer fileio.EvictRange(p.file, 0, 0)
-	isDamaged, err = e.visitRecords(task, p, func(records []scannedRecord) error {
+	isDamaged, err = s.packs.visitRecords(task, p, func(records []scannedRecord) error {
 		var suspected []block.Hash
 		for i := range records {
 			if records[i].location.isPage {
@@ -117,13 +127,13 @@ func (e *engine) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (
 				suspected = append(suspected, r.hash)
 			}
 		}
-		return e.discardCorruptCopies(suspected, result)
+		return s.discardCorruptCopies(suspected, result)
 	})
 	return pageOffsets, isDamaged, err
 }
 
 // discardCorruptCopies verifies the copies that the index references for hashes, and discards the corrupt ones together.
-func (e *engine) discardCorruptCopies(hashes []block.Hash, result *ScrubResult) error {
+func (s *scrubber) discardCorruptCopies(hashes []block.Hash, result *ScrubResult) error {
 	if len(hashes) == 0 {
 		return nil
 	}
@@ -133,8 +143,8 @@ func (e *engine) discardCorruptCopies(hashes []block.Hash, result *ScrubResult) 
 	for i, hash := range hashes {
 		items[i].Hash = hash
 	}
-	return e.updateEntries(hashes, func(current []indexEntry) error {
-		states, err := e.checkCopies(items, current)
+	return s.updater.updateEntries(hashes, func(current []indexEntry) error {
+		states, err := s.reader.checkCopies(items, current)
 		if err != nil {
 			return err
 		}
@@ -144,7 +154,7 @@ func (e *engine) discardCorruptCopies(hashes []block.Hash, result *ScrubResult) 
 				corrupt = append(corrupt, entry)
 			}
 		}
-		e.discardEntries(corrupt)
+		s.updater.discardEntries(corrupt)
 		result.CorruptCount += uint64(len(corrupt))
 		return nil
 	})

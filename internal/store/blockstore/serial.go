@@ -44,7 +44,7 @@ func (s *Store) CountLosses() uint64 { return s.serial.lossCount.Load() }
 // nothing if lossCount is no longer the result of CountLosses, or if HasUnverifiedCopies. No discarded copy returns after it.
 func (s *Store) WriteSerial(serial, lossCount uint64) (isWritten bool, err error) {
 	if s.serial.isReset.Load() {
-		if err := s.runBackgroundTask(s.lifetime, func(e *engine, task *backgroundTask) error { return e.writeCheckpoint(task.yield) }); err != nil {
+		if err := s.runBackgroundTask(s.lifetime, func(e *engine, task *backgroundTask) error { return e.checkpoints.writeCheckpoint(task.yield) }); err != nil {
 			return false, err
 		}
 	}

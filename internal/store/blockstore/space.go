@@ -2,7 +2,7 @@ package blockstore
 
 import (
 	"cmp"
-	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,8 +10,23 @@ import (
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
-// unknownDiskBytes is the size assumed for a file system that reports none.
-const unknownDiskBytes = 64 << 30
+const (
+	// unknownDiskBytes is the size assumed for a file system that reports none.
+	unknownDiskBytes = 64 << 30
+	// A pack grows to 1/minPackCount of the store, so the reserve files cost at most 1/32.
+	minPackCount = 64
+	minPackBytes = 4 << 20
+)
+
+// spaceMeter measures the space that an engine uses and may still use.
+type spaceMeter struct {
+	*lifecycle
+	disks *diskSet
+	packs *packSet
+	// limits is constant after recovery.
+	limits     spaceLimits
+	indexBytes atomic.Int64
+}
 
 // spaceLimits are derived from the capacity at recovery.
 type spaceLimits struct {
@@ -64,8 +79,8 @@ type reserveAccess struct {
 // compactionAccess may use all free space, and no spare pack.
 var compactionAccess = reserveAccess{keptSpareCount: allSparePacks}
 
-func (e *engine) getReserveAccess(reserve Reserve) reserveAccess {
-	return reserveAccess{e.limits.getKeepFreeBytes(reserve), e.countKeptSpares(reserve)}
+func (k *reserveKeeper) getReserveAccess(reserve Reserve) reserveAccess {
+	return reserveAccess{k.space.limits.getKeepFreeBytes(reserve), k.countKeptSpares(reserve)}
 }
 
 func (d *disk) getUsage() vfs.DiskUsage {
@@ -93,40 +108,35 @@ func (c *Config) getUsableSpace(d *disk) vfs.DiskUsage {
 
 func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }
 
-func (e *engine) getFileBytes() uint64 { return uint64(e.packBytes.Load() + e.indexBytes.Load()) }
-
-// getAvailableBytesOn returns how much can be written to disks while keepFreeBytes, spread evenly over all disks, stay free.
-func (e *engine) getAvailableBytesOn(disks []*disk, keepFreeBytes uint64) (available uint64) {
-	for _, d := range disks {
-		available += subtractSaturating(e.config.getUsableSpace(d).AvailBytes, keepFreeBytes/uint64(len(e.disks)))
-	}
-	return e.limitToCapacity(available, keepFreeBytes)
+func (m *spaceMeter) getFileBytes() uint64 {
+	return uint64(m.packs.totalBytes.Load() + m.indexBytes.Load())
 }
 
-func (e *engine) limitToCapacity(available, keepFreeBytes uint64) uint64 {
-	if limit := e.config.CapacityBytes; limit != 0 {
-		available = min(available, subtractSaturating(limit, e.getFileBytes()+keepFreeBytes))
+// getAvailableBytesOn returns how much can be written to disks while keepFreeBytes, spread evenly over all disks, stay free.
+func (m *spaceMeter) getAvailableBytesOn(disks []*disk, keepFreeBytes uint64) (available uint64) {
+	for _, d := range disks {
+		available += subtractSaturating(m.config.getUsableSpace(d).AvailBytes, keepFreeBytes/uint64(len(m.disks.readable)))
+	}
+	return m.limitToCapacity(available, keepFreeBytes)
+}
+
+func (m *spaceMeter) limitToCapacity(available, keepFreeBytes uint64) uint64 {
+	if limit := m.config.CapacityBytes; limit != 0 {
+		available = min(available, subtractSaturating(limit, m.getFileBytes()+keepFreeBytes))
 	}
 	return available
 }
 
-func (e *engine) getAvailableBytes(keepFreeBytes uint64) uint64 {
-	return e.getAvailableBytesOn(e.disks, keepFreeBytes)
+func (m *spaceMeter) getAvailableBytes(keepFreeBytes uint64) uint64 {
+	return m.getAvailableBytesOn(m.disks.readable, keepFreeBytes)
 }
 
-func (e *engine) hasSpace(d *disk, size, keepFreeBytes uint64) bool {
+func (m *spaceMeter) hasSpace(d *disk, size, keepFreeBytes uint64) bool {
 	// Compaction is exempt from Config.CapacityBytes and KeepFreePercent, which the operator may have set below the current size.
 	if keepFreeBytes == 0 {
 		return size <= d.getUsage().AvailBytes
 	}
-	return size <= e.getAvailableBytesOn([]*disk{d}, keepFreeBytes)
-}
-
-// rankDisks orders the disks for a new file: no recent write failure first, then from preferredIndex on.
-func (e *engine) rankDisks(preferredIndex int) []*disk {
-	ranked := slices.Concat(e.disks[preferredIndex:], e.disks[:preferredIndex])
-	slices.SortStableFunc(ranked, func(a, b *disk) int { return a.getWriteFailureTime().Compare(b.getWriteFailureTime()) })
-	return ranked
+	return size <= m.getAvailableBytesOn([]*disk{d}, keepFreeBytes)
 }
 
 // packUsage is a snapshot of one pack's counters.
@@ -137,11 +147,11 @@ type packUsage struct {
 }
 
 // listPackUsage omits missing packs. Records between their append and their index update count as garbage.
-func (e *engine) listPackUsage() []packUsage {
-	packs := e.listPacks()
+func (x *blockIndex) listPackUsage() []packUsage {
+	packs := x.packs.listPacks()
 	usages := make([]packUsage, 0, len(packs))
-	e.stateMutex.Lock()
-	defer e.stateMutex.Unlock()
+	x.stateMutex.Lock()
+	defer x.stateMutex.Unlock()
 	for _, p := range packs {
 		if p.disk == nil {
 			continue
@@ -169,16 +179,26 @@ func (s *Store) GetUsage() Usage {
 		return usage
 	}
 	defer e.release()
-	for _, p := range e.listPackUsage() {
+	for _, p := range e.index.listPackUsage() {
 		usage.Add(p.live)
 		usage.GarbageBytes += p.garbageBytes
 	}
-	usage.FileBytes = e.getFileBytes()
-	usage.CapacityBytes = e.limits.capacityBytes
-	usage.AvailableBytes = e.getAvailableBytes(e.limits.reserveBytes)
-	usage.Full = usage.AvailableBytes < min(maxGroupSize, e.limits.packBytes)
-	usage.ReserveBytes = e.limits.reserveBytes
+	usage.FileBytes = e.space.getFileBytes()
+	usage.CapacityBytes = e.space.limits.capacityBytes
+	usage.AvailableBytes = e.space.getAvailableBytes(e.space.limits.reserveBytes)
+	usage.Full = usage.AvailableBytes < min(maxGroupSize, e.space.limits.packBytes)
+	usage.ReserveBytes = e.space.limits.reserveBytes
 	// Space that other programs use on the same file system is not part of the ratio.
-	usage.NearlyFull = usage.AvailableBytes < max(e.limits.reserveBytes, (usage.FileBytes+usage.AvailableBytes)/5)
+	usage.NearlyFull = usage.AvailableBytes < max(e.space.limits.reserveBytes, (usage.FileBytes+usage.AvailableBytes)/5)
 	return usage
+}
+
+// getScaledPackBytes returns the pack size that is proportional to the stored data.
+func (m *spaceMeter) getScaledPackBytes() uint64 {
+	return min(uint64(m.packs.totalBytes.Load())/minPackCount/uint64(len(m.disks.readable)), m.limits.packBytes)
+}
+
+// getPackLimit returns the size at which an active pack is sealed.
+func (m *spaceMeter) getPackLimit() uint64 {
+	return max(m.getScaledPackBytes(), min(minPackBytes, m.limits.packBytes))
 }

@@ -60,7 +60,7 @@ func TestIndexContinuesOnAnExtraDiskWhenItsDiskIsFull(t *testing.T) {
 	require.NotEmpty(t, listFiles(t, crashed, "/disk1/"+indexOverflowName, ".segment"))
 	recovered := openStore(t, makeConfig(crashed, "/disk1"))
 	require.NoError(t, checkBlocks(recovered, blocks[10:], 1))
-	require.Zero(t, recovered.engine.minimumStamp, "a rebuild of the index raises the stamps")
+	require.Zero(t, recovered.engine.index.minimumStamp, "a rebuild of the index raises the stamps")
 
 	withoutSegments := memory.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, withoutSegments.RemoveAll("/disk1/"+indexOverflowName))

@@ -61,15 +61,15 @@ func (s *sparePacks) takePack(keptCount int) (name string) {
 	return name
 }
 
-func (e *engine) countIndexSpares() int {
-	return min(minIndexSpareCount+int(e.packBytes.Load()/storedBytesPerIndexSpare)/len(e.disks), maxIndexSpareCount)
+func (k *reserveKeeper) countIndexSpares() int {
+	return min(minIndexSpareCount+int(k.packs.totalBytes.Load()/storedBytesPerIndexSpare)/len(k.disks.readable), maxIndexSpareCount)
 }
 
 // countKeptSpares returns the spare packs of a disk that a put with access to reserve must not use.
-func (e *engine) countKeptSpares(reserve Reserve) int {
+func (k *reserveKeeper) countKeptSpares(reserve Reserve) int {
 	switch reserve {
 	case TailReserve, BackgroundReserve, stampReserve:
-		return e.countIndexSpares() / 2
+		return k.countIndexSpares() / 2
 	case IndexReserve:
 		return 0
 	default:
@@ -78,9 +78,9 @@ func (e *engine) countKeptSpares(reserve Reserve) int {
 }
 
 // holdsLastReserve reports whether p has allocated space that only IndexReserve may use, and may still grow.
-func (e *engine) holdsLastReserve(p *pack) bool {
-	return uint64(p.size.Load()) < min(p.allocatedBytes.Load(), sparePackBytes+e.limits.packBytes) &&
-		p.disk.spares.countPacks() < e.countKeptSpares(BackgroundReserve)
+func (k *reserveKeeper) holdsLastReserve(p *pack) bool {
+	return uint64(p.size.Load()) < min(p.allocatedBytes.Load(), sparePackBytes+k.space.limits.packBytes) &&
+		p.disk.spares.countPacks() < k.countKeptSpares(BackgroundReserve)
 }
 
 func (p *pack) extendAllocation(byteCount uint64) error {
@@ -92,12 +92,12 @@ func (p *pack) extendAllocation(byteCount uint64) error {
 }
 
 // getTailSpareBytes returns the size of the spare packs on d that log tails may use.
-func (e *engine) getTailSpareBytes(d *disk) uint64 {
-	return uint64(max(0, d.spares.countPacks()-e.countIndexSpares())) * sparePackBytes
+func (k *reserveKeeper) getTailSpareBytes(d *disk) uint64 {
+	return uint64(max(0, d.spares.countPacks()-k.countIndexSpares())) * sparePackBytes
 }
 
 // resizeSparePacks keeps room on d for tailBytes and for index pages, as far as its free space allows.
-func (e *engine) resizeSparePacks(d *disk, tailBytes uint64) error {
+func (k *reserveKeeper) resizeSparePacks(d *disk, tailBytes uint64) error {
 	d.probeSpaceRefusal()
 	d.spares.resizeMutex.Lock()
 	defer d.spares.resizeMutex.Unlock()
@@ -109,10 +109,10 @@ func (e *engine) resizeSparePacks(d *disk, tailBytes uint64) error {
 		d.spares.addPacks(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, sparePackPrefix) })...)
 		d.spares.isLoaded = true
 	}
-	indexCount := e.countIndexSpares()
+	indexCount := k.countIndexSpares()
 	targetCount := indexCount + int((tailBytes+sparePackBytes-1)/sparePackBytes)
 	for count := d.spares.countPacks(); count < targetCount; count++ {
-		hasSpace := e.config.getUsableSpace(d).AvailBytes >= sparePackBytes+e.limits.getKeepFreeBytes(TailReserve)/uint64(len(e.disks))
+		hasSpace := k.config.getUsableSpace(d).AvailBytes >= sparePackBytes+k.space.limits.getKeepFreeBytes(TailReserve)/uint64(len(k.disks.readable))
 		if !hasSpace && (count >= indexCount || d.getUsage().AvailBytes < 2*sparePackBytes) {
 			break
 		}
@@ -150,12 +150,12 @@ func (d *disk) createSparePack() error {
 }
 
 // releaseSparePack gives compaction the space of one spare pack. It gives no second one, because another program may have taken the first.
-func (e *engine) releaseSparePack(d *disk) error {
+func (k *reserveKeeper) releaseSparePack(d *disk) error {
 	wasReleased := d.spares.wasReleased.Swap(true)
 	if wasReleased {
 		return nil
 	}
-	return d.removeSparePacks(max(d.spares.countPacks()-1, e.countKeptSpares(BackgroundReserve)))
+	return d.removeSparePacks(max(d.spares.countPacks()-1, k.countKeptSpares(BackgroundReserve)))
 }
 
 func (d *disk) removeSparePacks(keptCount int) error {
@@ -172,14 +172,14 @@ func (d *disk) removeSparePacks(keptCount int) error {
 
 // selectSparePack is selectDisk for disks without free space. It returns nil if there is no spare pack either.
 func (a *appender) selectSparePack(size uint64, access reserveAccess) *disk {
-	e, keptCount := a.engine, access.keptSpareCount
-	if size > e.limitToCapacity(sparePackBytes-fileHeaderSize, access.keepFreeBytes) {
+	set, keptCount := a.set, access.keptSpareCount
+	if size > set.space.limitToCapacity(sparePackBytes-fileHeaderSize, access.keepFreeBytes) {
 		return nil
 	}
 	if p := a.active; p != nil && uint64(p.size.Load())+size <= p.allocatedBytes.Load() && p.disk.spares.countPacks() >= keptCount {
 		return p.disk
 	}
-	for _, d := range e.rankDisks(a.diskIndex) {
+	for _, d := range set.disks.rankDisks(a.diskIndex) {
 		a.spareName = d.spares.takePack(keptCount)
 		if a.spareName != "" {
 			a.sealPack()

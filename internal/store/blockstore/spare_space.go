@@ -12,7 +12,7 @@ func (s *Store) MeasureSpareBytes() int64 {
 		return int64(freeBytes) - spareMarginBytes
 	}
 	defer e.release()
-	reserveBytes := e.limits.reserveBytes
-	keptBytes := (reserveBytes + max(reserveBytes, e.getFileBytes()/4)) / uint64(len(e.disks))
-	return int64(e.limitToCapacity(freeBytes, 0)) - int64(keptBytes) - spareMarginBytes
+	reserveBytes := e.space.limits.reserveBytes
+	keptBytes := (reserveBytes + max(reserveBytes, e.space.getFileBytes()/4)) / uint64(len(e.disks.readable))
+	return int64(e.space.limitToCapacity(freeBytes, 0)) - int64(keptBytes) - spareMarginBytes
 }

@@ -168,24 +168,21 @@ func (s *Store) startEngine(cause error) (*engine, error) {
 	for {
 		e := newEngine(s)
 		// A deleted or truncated pack can be newer than the checkpoint.
-		e.recoveredWithLoss = errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, fileio.ErrFileLost)
-		err := e.recoverState(discardIndex)
+		e.checkpoints.recoveredWithLoss = errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, fileio.ErrFileLost)
+		err := (&recovery{e, &s.serial}).recoverState(discardIndex)
 		if err == nil && !discardIndex && errors.Is(cause, errIndexFault) {
-			err = e.verifyIndex()
+			err = e.index.verifyIndex()
 		}
 		if err == nil {
 			hadSkippedData := !s.skippedDataDeadline.IsZero()
-			e.skippedDataDeadline = s.findSkippedDataDeadline(e)
+			e.packs.skippedDataDeadline = s.findSkippedDataDeadline(e)
 			e.users.Go(func() { s.rereadSkippedData(e) })
-			e.users.Go(func() { e.runOnSignal(e.checkpointSignal, "index checkpoint", e.writeCheckpointIfDue) })
-			e.users.Go(func() { e.runOnSignal(e.mergeSignal, "index merge", e.mergeIndex) })
-			e.users.Go(func() { e.runOnSignal(e.reserveSignal, "reserve allocation", e.resizeReserveFiles) })
-			e.users.Go(e.runCompactions)
+			e.startBackgroundTasks()
 			if hadSkippedData { // Comparisons and handoffs have missed the blocks that may have returned.
 				s.recordLoss()
 			}
 			s.setEngine(e, nil)
-			if e.recoveredWithLoss || hadSkippedData {
+			if e.checkpoints.recoveredWithLoss || hadSkippedData {
 				s.config.OnLoss(AllHashes)
 			}
 			return e, nil

@@ -23,7 +23,7 @@ type summaryGroup [bucketsPerGroup]Summary
 type summaryTable struct {
 	// loadMutex is held while a group is read, so no caller sees one that is partly loaded.
 	loadMutex sync.Mutex
-	// groups is guarded by engine.stateMutex.
+	// groups is guarded by blockIndex.stateMutex.
 	groups [groupCount]*summaryGroup
 }
 
@@ -76,7 +76,7 @@ func (s *Store) Summarize(hashRange HashRange) (summary Summary, err error) {
 		if last-first == bucketMask {
 			// Extend to the last whole bucket of the range in this group.
 			last = (min(first|groupMask, hashRange.Last) - bucketMask) | bucketMask
-			err = e.addBucketSummaries(&summary, HashRange{first, last})
+			err = e.index.addBucketSummaries(&summary, HashRange{first, last})
 		} else {
 			err = s.Scan(HashRange{first, last}, func(entry Entry) error {
 				summary.Add(SummarizeEntry(entry))
@@ -92,19 +92,19 @@ func (s *Store) Summarize(hashRange HashRange) (summary Summary, err error) {
 }
 
 // addBucketSummaries requires that buckets consists of whole buckets of one group.
-func (e *engine) addBucketSummaries(summary *Summary, buckets HashRange) error {
-	e.summaries.loadMutex.Lock()
-	defer e.summaries.loadMutex.Unlock()
-	e.stateMutex.Lock()
-	defer e.stateMutex.Unlock()
+func (x *blockIndex) addBucketSummaries(summary *Summary, buckets HashRange) error {
+	x.summaries.loadMutex.Lock()
+	defer x.summaries.loadMutex.Unlock()
+	x.stateMutex.Lock()
+	defer x.stateMutex.Unlock()
 	groupIndex := buckets.First >> groupShift
-	if e.summaries.groups[groupIndex] == nil {
-		if err := e.loadSummaryGroup(groupIndex); err != nil {
-			e.summaries.groups[groupIndex] = nil
+	if x.summaries.groups[groupIndex] == nil {
+		if err := x.loadSummaryGroup(groupIndex); err != nil {
+			x.summaries.groups[groupIndex] = nil
 			return err
 		}
 	}
-	for _, bucket := range e.summaries.groups[groupIndex][getBucketIndex(buckets.First) : getBucketIndex(buckets.Last)+1] {
+	for _, bucket := range x.summaries.groups[groupIndex][getBucketIndex(buckets.First) : getBucketIndex(buckets.Last)+1] {
 		summary.Add(bucket)
 	}
 	return nil
@@ -112,22 +112,22 @@ func (e *engine) addBucketSummaries(summary *Summary, buckets HashRange) error {
 
 // loadSummaryGroup is called with stateMutex held, and releases it during the
 // scan. The group collects the changes that follow the cursor's snapshot.
-func (e *engine) loadSummaryGroup(groupIndex uint64) error {
+func (x *blockIndex) loadSummaryGroup(groupIndex uint64) error {
 	first := groupIndex << groupShift
-	cursor, err := e.openCursor(HashRange{first, first | groupMask})
+	cursor, err := x.openCursor(HashRange{first, first | groupMask})
 	if err != nil {
 		return err
 	}
 	group, scanned := new(summaryGroup), new(summaryGroup)
-	e.summaries.groups[groupIndex] = group
-	e.stateMutex.Unlock()
-	err = e.consumeCursor(cursor, func(entry indexEntry) bool {
-		if e.isPresent(&entry) {
+	x.summaries.groups[groupIndex] = group
+	x.stateMutex.Unlock()
+	err = x.consumeCursor(cursor, func(entry indexEntry) bool {
+		if x.packs.isPresent(&entry) {
 			scanned[getBucketIndex(GetPrefix(entry.Hash))].Add(SummarizeEntry(entry.Entry))
 		}
 		return true
 	})
-	e.stateMutex.Lock()
+	x.stateMutex.Lock()
 	for i := range group {
 		group[i].Add(scanned[i])
 	}

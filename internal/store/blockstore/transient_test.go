@@ -116,7 +116,7 @@ func TestIndexIsRebuiltOnlyAfterLastingErrors(t *testing.T) {
 		fs := vfs.NewMem()
 		store, blocks := openStore(t, makeConfig(injector.wrapFS(fs))), makeBlocks(0, 8)
 		putBlocks(t, store, blocks, 1)
-		require.NoError(t, store.engine.writeCheckpoint(t.Context().Err))
+		require.NoError(t, store.engine.checkpoints.writeCheckpoint(t.Context().Err))
 		segment := listFiles(t, fs, "/disk0/index", ".segment")[0]
 		failReadsFor := func(duration time.Duration) (segments []string) {
 			injector.failReads(segment)

@@ -86,51 +86,43 @@ func (s *Store) NeedsScrub() bool {
 func (s *Store) HasSkippedData() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.engine == nil || !s.engine.skippedDataDeadline.IsZero()
+	return s.engine == nil || !s.engine.packs.skippedDataDeadline.IsZero()
 }
 
 // recordFailedRead returns the error to report for an I/O error on a copy, while the rest of its disk works.
-func (e *engine) recordFailedRead(p *pack, entry *indexEntry, cause error) error {
+func (r *copyReader) recordFailedRead(p *pack, entry *indexEntry, cause error) error {
 	cause = fmt.Errorf("read %s at offset %d: %w", p.getPath(), entry.location.offset, cause)
-	duration, isAdded := e.unreadable.addCopy(entry.Hash)
+	duration, isAdded := r.unreadable.addCopy(entry.Hash)
 	switch {
 	case !isAdded:
-		e.unreadable.overflowCount.Add(1)
-		e.fail(p.disk.markUnreadable(cause))
+		r.unreadable.overflowCount.Add(1)
+		r.fail(p.disk.markUnreadable(cause))
 		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
 	case duration >= unreadableTimeout:
 		return fmt.Errorf("%w: %w", block.ErrCorrupt, cause)
 	case duration == 0:
 		p.disk.corruptCount.Add(1)
-		e.recordLoss()
-		e.reportLoss(entry.Hash)
+		r.recordLoss()
+		r.updater.reportLoss(entry.Hash)
 	}
 	return fmt.Errorf("%w: %w: %w", ErrUnavailable, errCopyUnreadable, cause)
-}
-
-// checkAbsence fails while a block that the index lacks may be on a disk or in a sector that the recovery could not read.
-func (e *engine) checkAbsence() error {
-	if !e.skippedDataDeadline.IsZero() && time.Now().Before(e.skippedDataDeadline) {
-		return fmt.Errorf("%w: the block may be in an unreadable part of a disk", ErrUnavailable)
-	}
-	return nil
 }
 
 // findSkippedDataDeadline returns the time from which what the recovery of e has skipped counts as lost, or zero.
 func (s *Store) findSkippedDataDeadline(e *engine) time.Time {
 	switch {
-	case len(e.disks) == len(s.disks) && len(e.skippedSectors) == 0:
+	case len(e.disks.readable) == len(s.disks) && len(e.packs.skippedSectors) == 0:
 		s.skippedDataDeadline = time.Time{}
-	case s.skippedDataDeadline.IsZero() || len(e.disks) < s.readableDiskCount:
+	case s.skippedDataDeadline.IsZero() || len(e.disks.readable) < s.readableDiskCount:
 		s.skippedDataDeadline = time.Now().Add(unreadableTimeout)
 	}
-	s.readableDiskCount = len(e.disks)
+	s.readableDiskCount = len(e.disks.readable)
 	return s.skippedDataDeadline
 }
 
 // rereadSkippedData repeats the recovery if a disk or sector that it has skipped becomes readable before the deadline.
 func (s *Store) rereadSkippedData(e *engine) {
-	for e.checkAbsence() != nil && retry.Sleep(e.lifetime, rereadInterval) == nil {
+	for e.packs.checkAbsence() != nil && retry.Sleep(e.lifetime, rereadInterval) == nil {
 		for _, d := range s.disks {
 			elapsed := time.Since(d.readmissionTime)
 			if elapsed >= unreadableTimeout {
@@ -146,11 +138,11 @@ func (s *Store) rereadSkippedData(e *engine) {
 }
 
 func (e *engine) isReadableAgain(d *disk) bool {
-	if !slices.Contains(e.disks, d) {
+	if !slices.Contains(e.disks.readable, d) {
 		_, err := d.readLabel()
 		return err == nil && d.writeProbe() == nil
 	}
-	for p, offset := range e.skippedSectors {
+	for p, offset := range e.packs.skippedSectors {
 		if p.disk == d && p.readAt(make([]byte, 1), offset) == nil {
 			return true
 		}
