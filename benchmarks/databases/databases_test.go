@@ -22,6 +22,7 @@ func TestDatabasesKeepTheirCommitsOnAVolume(t *testing.T) {
 	for program, flags := range map[string]string{
 		"redis-server": "--databases redis --filesystem ext4",
 		"mariadbd":     "--databases mariadb --filesystem xfs --scenarios crash,scan",
+		"nats-server":  "--databases postgres --filesystem xfs --scenarios queue,import,restore,index,crash",
 	} {
 		t.Run(program, func(t *testing.T) {
 			t.Parallel()

@@ -51,19 +51,25 @@ func (r *run) runClosedLoop(ctx context.Context, duration time.Duration) (rate f
 	return float64(latencies.Count) / time.Since(start).Seconds(), latencies, err
 }
 
-// runOpenLoop completes all Poisson arrivals of the fixed rate, however late.
+// runOpenLoop commits at the fixed rate for the duration of a measurement.
 func (r *run) runOpenLoop(ctx context.Context) (bench.Histogram, error) {
+	end := time.Now().Add(r.duration)
+	return r.runArrivals(ctx, r.database.fixedRate*r.rateFactor, func(arrival time.Time) bool { return arrival.Before(end) })
+}
+
+// runArrivals completes all Poisson arrivals, however late, until isIncluded rejects one.
+func (r *run) runArrivals(ctx context.Context, commitRate float64, isIncluded func(arrival time.Time) bool) (bench.Histogram, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pacer, err := bench.NewPacer(ctx)
 	if err != nil {
 		return bench.Histogram{}, err
 	}
-	arrivals, meanInterval := make(chan time.Time), float64(time.Second)/(r.database.fixedRate*r.rateFactor)
+	arrivals, meanInterval := make(chan time.Time), float64(time.Second)/commitRate
 	var scheduler errgroup.Group
 	scheduler.Go(func() error {
 		defer close(arrivals)
-		for next, end := time.Now(), time.Now().Add(r.duration); next.Before(end); next = next.Add(time.Duration(rand.ExpFloat64() * meanInterval)) {
+		for next := time.Now(); isIncluded(next); next = next.Add(time.Duration(rand.ExpFloat64() * meanInterval)) {
 			if err := pacer.SleepUntil(next); err != nil {
 				return err
 			}

@@ -1,4 +1,4 @@
-// Command databases measures PostgreSQL, MariaDB, etcd and Redis on file systems on block devices.
+// Command databases measures PostgreSQL, MariaDB, etcd and Redis on file systems on block devices, and bulk jobs beside them.
 // docs/benchmarking.md describes the method.
 //
 // Invariants:
@@ -32,7 +32,7 @@ type options struct {
 	measuresLocal                                 bool
 	roundCount, dataMiB                           int
 	duration                                      time.Duration
-	rateFactor                                    float64
+	rateFactor, neighborRate                      float64
 	dataDirectory                                 string
 
 	// parseArguments sets these.
@@ -77,13 +77,14 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.duration, "duration", time.Minute, "length of a measurement; the other times of a scenario scale with it")
 	flags.IntVar(&o.dataMiB, "data-mib", 512, "payload of PostgreSQL and MariaDB, whose caches have 32 MiB; etcd and Redis get an eighth")
 	flags.Float64Var(&o.rateFactor, "rate-factor", 1, "multiplies the fixed commit rate of each database")
+	flags.Float64Var(&o.neighborRate, "neighbor-rate", 50, "commits per second beside the scenarios queue, import, restore and index")
 	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "directory on the disk under test")
 	return command
 }
 
 func (o *options) validate() error {
-	if o.roundCount < 1 || o.dataMiB < 1 || o.duration <= 0 || !(o.rateFactor > 0) {
-		return errors.New("--rounds, --data-mib, --duration and --rate-factor must be positive")
+	if o.roundCount < 1 || o.dataMiB < 1 || o.duration <= 0 || !(o.rateFactor > 0) || !(o.neighborRate > 0) {
+		return errors.New("--rounds, --data-mib, --duration, --rate-factor and --neighbor-rate must be positive")
 	}
 	return errors.Join(checkNames("database", o.databaseNames, databases), checkNames("scenario", o.scenarioNames, scenarios))
 }

@@ -87,6 +87,14 @@ func startServer(directory workDirectory, arguments []string) (*server, error) {
 	return &server{process: command.Process, lifetime: lifetime}, nil
 }
 
+// pollUntilSuccess also ends when the server exits.
+func (s *server) pollUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
+	serverCtx, cancel := context.WithCancel(s.lifetime)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	return pollUntilSuccess(serverCtx, func() error { return attempt(serverCtx) })
+}
+
 // stop signals the process group, which includes a child that rewrites the log of Redis.
 func (s *server) stop(ctx context.Context, signal syscall.Signal) error {
 	if s.lifetime.Err() == nil {

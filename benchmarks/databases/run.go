@@ -42,21 +42,18 @@ func (r *run) getRowCount() int {
 }
 
 func (r *run) measureScenarios(ctx context.Context) (err error) {
-	// The server's user must reach its directory, and the path of a socket must be short.
-	directory, err := os.MkdirTemp("/tmp", "varve-databases-")
-	if err != nil {
+	if err := r.createDirectory(); err != nil {
 		return err
 	}
-	r.directory = workDirectory(directory)
 	storageDirectory, err := os.MkdirTemp(r.dataDirectory, "varve-databases-")
 	defer func() {
-		err = errors.Join(err, r.releaseResources(context.WithoutCancel(ctx)), os.RemoveAll(directory), os.RemoveAll(storageDirectory))
+		err = errors.Join(err, r.releaseResources(context.WithoutCancel(ctx)), os.RemoveAll(storageDirectory))
 	}()
 	if err == nil {
 		r.storage, err = r.target.openStorage(ctx, r.target.path, storageDirectory, 3*r.dataMiB+spareMiB)
 	}
 	if err == nil {
-		err = runSteps(ctx, r.createFilesystem, r.initializeDatabase, r.startDatabase, r.insertRows, r.warmUp)
+		err = runSteps(ctx, r.startLoadedDatabase, r.warmUp)
 	}
 	for _, name := range r.scenarioNames {
 		if err != nil {
@@ -70,6 +67,17 @@ func (r *run) measureScenarios(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// createDirectory uses /tmp, because the server's user must reach the directory, and the path of a socket must be short.
+func (r *run) createDirectory() error {
+	directory, err := os.MkdirTemp("/tmp", "varve-databases-")
+	r.directory = workDirectory(directory)
+	return err
+}
+
+func (r *run) startLoadedDatabase(ctx context.Context) error {
+	return runSteps(ctx, r.createFilesystem, r.initializeDatabase, r.startDatabase, r.insertRows)
 }
 
 func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
@@ -116,10 +124,7 @@ func (r *run) startDatabase(ctx context.Context) (err error) {
 	if r.store, err = r.database.openStore(r.directory, r.database.clientCount); err != nil {
 		return err
 	}
-	serverCtx, cancel := context.WithCancel(r.server.lifetime)
-	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
-	return pollUntilSuccess(serverCtx, func() error { return r.store.checkReady(serverCtx) })
+	return r.server.pollUntilSuccess(ctx, r.store.checkReady)
 }
 
 func (r *run) stopDatabase(ctx context.Context, signal syscall.Signal) (err error) {
@@ -139,6 +144,10 @@ func (r *run) insertRows(ctx context.Context) error {
 			return err
 		}
 	}
+	return r.syncFilesystem(ctx)
+}
+
+func (r *run) syncFilesystem(ctx context.Context) error {
 	_, err := runProgram(ctx, "sync", "--file-system", r.directory.getMountPath())
 	return err
 }
@@ -168,5 +177,5 @@ func (r *run) releaseResources(ctx context.Context) error {
 	if r.storage != nil {
 		err = errors.Join(err, r.storage.close(ctx))
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(string(r.directory)))
 }

@@ -14,6 +14,8 @@ var (
 	scenarios = map[string]func(*run, context.Context) error{
 		"latency": (*run).measureLatency, "rate": (*run).measureRate, "cold": (*run).measureColdStart,
 		"scan": (*run).measureScan, "crash": (*run).measureCrashRecovery, "failure": (*run).measureNodeFailure,
+		"queue": newNeighborScenario("queue", startQueue), "import": newNeighborScenario("import", startImport),
+		"restore": newNeighborScenario("restore", startRestore), "index": newNeighborScenario("index", startIndexing),
 	}
 	defaultScenarioNames = []string{"latency", "rate", "cold", "scan", "crash", "failure"}
 )

@@ -31,6 +31,12 @@ type storage interface {
 	close(ctx context.Context) error
 }
 
+// neighborSource is a storage that can add a device on the same node and disk.
+type neighborSource interface {
+	// openNeighbor follows the rules of target.openStorage.
+	openNeighbor(ctx context.Context, name string, sizeMiB int) (storage, error)
+}
+
 type givenDevice string
 
 func openGivenDevice(_ context.Context, path, _ string, _ int) (storage, error) {
@@ -40,7 +46,10 @@ func openGivenDevice(_ context.Context, path, _ string, _ int) (storage, error) 
 func (d givenDevice) getDevicePath() string     { return string(d) }
 func (givenDevice) close(context.Context) error { return nil }
 
-type loopDevice struct{ givenDevice }
+type loopDevice struct {
+	givenDevice
+	directory string
+}
 
 // openLocalStorage writes the whole file first, so that a flush does not also write the metadata of the outer file system.
 func openLocalStorage(ctx context.Context, _, directory string, sizeMiB int) (storage, error) {
@@ -54,15 +63,23 @@ func openLocalStorage(ctx context.Context, _, directory string, sizeMiB int) (st
 	}
 	// The mode survives from an earlier binding, and "write through" would drop all flushes.
 	modePath := filepath.Join("/sys/block", filepath.Base(devicePath), "queue/write_cache")
-	return loopDevice{givenDevice(devicePath)}, os.WriteFile(modePath, []byte("write back"), 0)
+	return loopDevice{givenDevice(devicePath), directory}, os.WriteFile(modePath, []byte("write back"), 0)
+}
+
+func (d loopDevice) openNeighbor(ctx context.Context, name string, sizeMiB int) (storage, error) {
+	directory, err := os.MkdirTemp(d.directory, name)
+	if err != nil {
+		return nil, err
+	}
+	return openLocalStorage(ctx, "", directory, sizeMiB)
 }
 
 func (d loopDevice) close(ctx context.Context) error {
 	_, err := runProgram(ctx, "losetup", "--detach", d.getDevicePath())
-	return err
+	return errors.Join(err, os.RemoveAll(d.directory))
 }
 
-// volume is the only volume of a local cluster.
+// volume is the first volume of a local cluster.
 type volume struct {
 	environment *devcluster.Environment
 	launcher    devcluster.Launcher
@@ -138,4 +155,26 @@ func (v *volume) killTwoLogMembers(ctx context.Context) error {
 func (v *volume) close(ctx context.Context) error {
 	_, err := runProgram(ctx, v.launcher.Executable, "dev", "down", "--dir", v.directory)
 	return errors.Join(err, v.cluster.Close())
+}
+
+// neighborVolume is a further volume on the node of the first.
+type neighborVolume struct {
+	cluster    *client.Client
+	name       string
+	attachment *varvev1.Attachment
+}
+
+func (v *volume) openNeighbor(ctx context.Context, name string, sizeMiB int) (storage, error) {
+	if _, err := v.cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: name, SizeBytes: uint64(sizeMiB) << 20}); err != nil {
+		return nil, err
+	}
+	attachment, err := v.cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: name, Node: v.attachment.Node, Device: true})
+	return neighborVolume{v.cluster, name, attachment}, err
+}
+
+func (v neighborVolume) getDevicePath() string { return v.attachment.GetDevice() }
+
+func (v neighborVolume) close(ctx context.Context) error {
+	_, err := v.cluster.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: v.name})
+	return err
 }
