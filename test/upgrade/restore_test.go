@@ -75,3 +75,38 @@ func TestRestoreOfTheFirstReleaseReportsAnArrivalAndKeepsTheOlderCopy(t *testing
 	f.current.AttachVolume(t, "returned").RequireContent(t, 0, backedUp)
 	require.Contains(t, f.current.RequireFailure(t, 1, "volume", "attach", "returned", "--at", whileAway), "writes were lost")
 }
+
+// No peer remains that could report the arrival, and no node of release 0.1.0 has recorded it.
+func TestUpgradeRecordsAnArrivalOfTheFirstReleaseForAnOlderBackup(t *testing.T) {
+	const size = 64 << 10
+	f := startFirstRelease(t, "--clusters", "a,b")
+	backupPath, peer, content := filepath.Join(t.TempDir(), "backup"), f.previous.SelectCluster("b"), harness.GenerateBytes(size)
+	f.previous.CreateVolume(t, "local", size)
+	f.previous.Run(t, "cluster", "backup", "--out", backupPath)
+	peer.CreateAndAttachVolume(t, "arrived", size).WriteBytes(t, 0, content)
+	peer.Run(t, "snapshot", "create", "arrived", "kept")
+	peer.Run(t, "volume", "move", "arrived", "--to", "a", "--wait")
+	f.previous.StopAllNodes(t)
+	f.current.StartAllNodes(t)
+	harness.WaitUntil(t, "a node has the outcome of the move", func() bool {
+		outcomes, _ := filepath.Glob(filepath.Join(f.current.GetNode(t, "a-0").DataDirectory, "*", "handovers", "*-4-0.handover"))
+		return len(outcomes) > 0
+	})
+	// Without a pin for the backup, this would collect the volume's blocks.
+	f.current.Run(t, "volume", "delete", "arrived")
+	f.current.Run(t, "snapshot", "delete", "arrived", "kept")
+	f.current.Run(t, "volume", "purge", "arrived")
+	f.current.Run(t, "cluster", "gc")
+
+	nodes := slices.DeleteFunc(f.current.StopAllNodes(t), func(node harness.Node) bool { return node.Cluster != "a" })
+	for _, node := range nodes {
+		f.current.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory, "--no-peers")
+		f.current.StartNode(t, node.Name)
+	}
+	f.waitForStatus(t, func(status clusterStatus) bool { return len(status.Nodes) > 0 })
+	f.current.Run(t, "cluster", "unpair", "b")
+	harness.WaitUntil(t, "the arrival is claimed", func() bool { return f.current.Execute(t, "cluster", "claim", "arrived").ExitStatus == 0 })
+	f.current.Run(t, "cluster", "claim", "--all")
+	f.current.AttachVolume(t, "arrived").RequireContent(t, 0, content)
+	require.Contains(t, f.current.Run(t, "snapshot", "list", "arrived"), "kept")
+}

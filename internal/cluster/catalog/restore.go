@@ -91,6 +91,12 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 	return entries, errors.Join(errs...)
 }
 
+// PrecedesHandoverRecords reports whether volumes may have moved after the backup without a record on the nodes.
+func (b Backup) PrecedesHandoverRecords() (bool, error) {
+	restore, err := b.describeRestore(0)
+	return restore.HasUnknownPeers, err
+}
+
 func (b Backup) describeRestore(now clock.Timestamp) (_ Restore, err error) {
 	var previous Restore
 	var stored clusterVersionRecord

@@ -156,13 +156,22 @@ clusters has answered or is removed, or until "varve cluster claim".`,
 			if err == nil {
 				err = node.CheckBackupCatalog(*dataDirectory, backup)
 			}
+			isEarlier := false
+			if err == nil {
+				isEarlier, err = backup.PrecedesHandoverRecords()
+			}
 			if err == nil {
 				backup, err = voter.StageRestore(directory, content, clock.System{}.ReadWall())
 			}
 			if err != nil {
 				return fmt.Errorf("restore %s: %w", arguments[0], err)
 			}
-			return app.printBackup(arguments[0], backup.CreatedAt, backup.CountVolumes(), "Next, run this command on the other voters, then start all nodes.")
+			note := "Next, run this command on the other voters, then start all nodes."
+			if isEarlier {
+				note = "The backup is below cluster version 3. If the cluster never reached that version, a volume that\n" +
+					"moved here after the backup may be lost unless you pair its source again.\n" + note
+			}
+			return app.printBackup(arguments[0], backup.CreatedAt, backup.CountVolumes(), note)
 		})
 	}
 	return command

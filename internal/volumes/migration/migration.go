@@ -131,6 +131,9 @@ func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return s.expireOutcomesPeriodically(ctx) })
 	group.Go(func() error { return s.endUnneededHydrationsPeriodically(ctx) })
 	group.Go(func() error { return s.followGateways(ctx) })
+	group.Go(func() error {
+		return (&earlierMoveRecorder{core: s.core, hydrator: s.hydrator}).recordEarlierMovesOnce(ctx)
+	})
 	restoreChanged := make(chan struct{}, 1)
 	group.Go(func() error { return s.Catalog.WatchRestore(ctx, func() { notify.Send(restoreChanged) }) })
 	group.Go(func() error { return s.recoverAfterRestores(ctx, restoreChanged) })
