@@ -76,12 +76,12 @@ func (r *Registry) SetState(ctx context.Context, name id.Node, state State) erro
 
 // MarkDestroyed sets the state of member.Node to Destroyed, unless a process other than
 // member.Boot has registered.
-func (r *Registry) MarkDestroyed(ctx context.Context, member catalog.Member) error {
+func (r *Registry) MarkDestroyed(ctx context.Context, member catalog.Member, options ...catalog.Option) error {
 	return r.updateNode(ctx, member.Node, func(record *nodeRecord) {
 		if record.Boot == member.Boot {
 			record.State = Destroyed
 		}
-	})
+	}, options...)
 }
 
 // SetVoter records whether a node is a voter. It does not change the set of voters.

@@ -175,10 +175,17 @@ func (m *manager) updateNodeRecords(ctx context.Context, input planInput) error 
 			errs = append(errs, m.registry.SetVoter(ctx, node.Name, isVoter))
 		}
 		if process := (catalog.Member{Node: node.Name, Boot: node.Boot}); node.State != membership.Destroyed && slices.Contains(destroyed, process) {
-			errs = append(errs, m.registry.MarkDestroyed(ctx, process))
+			errs = append(errs, m.applyDeclaration(ctx, process))
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func (m *manager) applyDeclaration(ctx context.Context, process catalog.Member) error {
+	if apply := m.service.config.ApplyDeclaration; apply != nil {
+		return apply(ctx, process)
+	}
+	return m.registry.MarkDestroyed(ctx, process)
 }
 
 func (m *manager) applyChange(ctx context.Context, running *server, planned configuration, next change) (err error) {

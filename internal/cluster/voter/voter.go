@@ -69,6 +69,8 @@ type Config struct {
 	// PeerListener and ClientListener yield authenticated connections of other nodes.
 	// Run closes them.
 	PeerListener, ClientListener net.Listener
+	// ApplyDeclaration, if not nil, replaces Registry.MarkDestroyed on the leader, which repeats it until the node's record has changed.
+	ApplyDeclaration func(context.Context, catalog.Member) error
 	// ReplacementDelay is the downtime after which a voter is replaced. The default is 2 minutes.
 	ReplacementDelay time.Duration
 	// QuotaBytes limits the pages in use in the database. The default is 8 GiB.

@@ -30,6 +30,7 @@ func (p *process) openCatalog() (err error) {
 		GetDirectoryCatalogID: p.directories.GetCatalogID,
 		PeerListener:          p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
 		ClientListener:        p.mux.Listen(pki.ServiceCatalogClient, pki.RoleNode),
+		ApplyDeclaration:      p.applyDeclaration,
 		MaxLockedBytes:        p.memory.ScaleSize(voter.DefaultMaxLockedBytes),
 		Logger:                p.logger, Registerer: p.registry,
 	})

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -25,40 +27,57 @@ func addLockStatus(status *varvev1.ClusterStatus, lock volume.LockStatus) {
 	}
 }
 
-// checkLockAllowsDestruction refuses, in a locked cluster, to give up the disks of name while the missing nodes may have all copies of some data.
-// The voters record the declaration, so no transaction can check this. Without a quorum, the last state that this process has read counts.
-func (s *clusterService) checkLockAllowsDestruction(ctx context.Context, name id.Node, members *membership.Snapshot, hasQuorum bool) (err error) {
+// markDestroyed gives up the blocks and logs of a node. It is the only way to the state Destroyed, so it enforces the lock.
+func (p *process) markDestroyed(ctx context.Context, member catalog.Member) error {
+	return p.members.MarkDestroyed(ctx, member, retention.SerializeIfLocked(p.catalog, func() error { return p.checkOtherCopiesRemain(ctx, member.Node) }))
+}
+
+// applyDeclaration is voter.Config.ApplyDeclaration. A declaration that was made without a quorum stays pending while the lock refuses it.
+func (p *process) applyDeclaration(ctx context.Context, member catalog.Member) error {
+	if err := p.markDestroyed(ctx, member); !errors.Is(err, volume.ErrLocked) {
+		return err
+	}
+	return nil
+}
+
+func (p *process) checkLockAllowsDestruction(ctx context.Context, name id.Node) error {
+	_, err := p.catalog.Transact(ctx, retention.SerializeIfLocked(p.catalog, func() error { return p.checkOtherCopiesRemain(ctx, name) }))
+	return err
+}
+
+// checkOtherCopiesRemain returns volume.ErrLocked if name and the other missing nodes may have all copies of some data.
+func (p *process) checkOtherCopiesRemain(ctx context.Context, name id.Node) error {
+	members, err := p.members.ReadSnapshot(ctx)
+	if err != nil {
+		return err
+	}
 	var missing []id.Node
 	for _, node := range members.ListNodes() {
-		if node.Name == name || !node.Up || node.State == membership.Destroyed {
+		if node.Name == name || !node.IsStoreUp() || node.State == membership.Destroyed {
 			missing = append(missing, node.Name)
 		}
 	}
-	if len(missing) < placement.OwnerCount {
-		return nil
+	if len(missing) >= placement.OwnerCount && p.isStarted.Load() {
+		missing, err = p.selectDataHolders(ctx, missing)
 	}
-	isLocked := s.IsStarted() && s.volumes.WasLocked()
-	if hasQuorum {
-		isLocked, err = retention.HasStoredLock(ctx, s.catalog)
-	}
-	if err != nil || !isLocked {
+	if err != nil || len(missing) < placement.OwnerCount || !slices.Contains(missing, name) {
 		return err
-	}
-	if hasQuorum && s.IsStarted() {
-		if missing, err = s.selectDataHolders(ctx, missing); err != nil || len(missing) < placement.OwnerCount || !slices.Contains(missing, name) {
-			return err
-		}
 	}
 	return fmt.Errorf("%w, and the %d missing nodes %q may have the only copies of some history; start all but two of them, or wait for the repair",
 		volume.ErrLocked, len(missing), missing)
 }
 
 // selectDataHolders removes from names the nodes whose blocks and logs other nodes have taken over.
-func (s *clusterService) selectDataHolders(ctx context.Context, names []id.Node) ([]id.Node, error) {
-	volumes, err := s.catalog.ListVolumes(ctx)
-	table, awaited := s.tables.GetTable(), s.repair.Load().ListAwaitedNodes()
-	return slices.DeleteFunc(names, func(name id.Node) bool {
-		_, isListed := table.FindNode(name)
-		return !isListed && !slices.Contains(awaited, name) && !slices.ContainsFunc(volumes, func(record catalog.Volume) bool { return isLogMember(record, name) })
-	}), err
+func (p *process) selectDataHolders(ctx context.Context, names []id.Node) (_ []id.Node, err error) {
+	table, awaited := p.tables.GetTable(), p.repair.Load().ListAwaitedNodes()
+	listVolumes := sync.OnceValues(func() ([]catalog.Volume, error) { return p.catalog.ListVolumes(ctx) })
+	names = slices.DeleteFunc(names, func(name id.Node) bool {
+		if _, isListed := table.FindNode(name); isListed || slices.Contains(awaited, name) {
+			return false
+		}
+		var volumes []catalog.Volume
+		volumes, err = listVolumes()
+		return !slices.ContainsFunc(volumes, func(record catalog.Volume) bool { return isLogMember(record, name) })
+	})
+	return names, err
 }

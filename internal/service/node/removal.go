@@ -57,16 +57,18 @@ func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) err
 	if name == s.self.Name || isListed && len(s.collectReports(ctx, []membership.Node{node})) > 0 {
 		return fmt.Errorf("node %s %w", name, voter.ErrRunning)
 	}
-	if err := s.checkLockAllowsDestruction(ctx, name, members, voters.Available); err != nil {
-		return err
+	if voters.Available { // The voters cannot withdraw a declaration, and would apply a refused one later.
+		if err := s.checkLockAllowsDestruction(ctx, name); err != nil {
+			return err
+		}
 	}
 	if err := s.voters.DeclareDestroyed(ctx, name, members); err != nil {
 		return err
 	}
 	if isListed && s.readiness.checkQuorum(catalogProbeTimeout) == nil {
-		return s.members.MarkDestroyed(ctx, catalog.Member{Node: name, Boot: node.Boot})
+		return s.markDestroyed(ctx, catalog.Member{Node: name, Boot: node.Boot})
 	}
-	return nil // The next catalog leader changes the record.
+	return nil // The next catalog leader calls applyDeclaration.
 }
 
 // addReleaseCommand names every missing node, not only the awaited ones: the log

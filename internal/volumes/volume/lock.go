@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
@@ -65,10 +66,7 @@ func (r *Registry) CheckUnlocked(ctx context.Context, action string) error {
 	return cmp.Or(err, checkUnlocked(state, action))
 }
 
-// WasLocked reports whether the cluster was locked when this node last read the catalog.
-func (r *Registry) WasLocked() bool { return r.retention.WasLocked() }
-
-// LockCluster locks the cluster, lengthens the delay of its lock, or cancels a pending unlock.
+// LockCluster locks the cluster, lengthens the delay of its lock, or cancels a pending unlock and the pending releases of backups.
 func (r *Registry) LockCluster(ctx context.Context, unlockDelay time.Duration) (LockStatus, error) {
 	if unlockDelay < minUnlockDelay || unlockDelay > maxUnlockDelay {
 		return LockStatus{}, fmt.Errorf("%w: unlock delay %s is not between %s and %s", ErrInvalidArgument,
@@ -105,23 +103,37 @@ func (r *Registry) UnlockCluster(ctx context.Context) (LockStatus, error) {
 	return describeLock(state), err
 }
 
-// ReleaseBackups releases the catalog backups from before a time, or all if that is zero. While the cluster is
-// locked, it needs a time, and lowers it to keep the backups that are younger than the unlock delay.
+// ReleaseBackups releases the catalog backups from before a time, or all if that is zero. While the cluster is locked,
+// it needs a time, and releases only what a request has named at least one unlock delay earlier.
 func (r *Registry) ReleaseBackups(ctx context.Context, before clock.Timestamp) (backupCount int, releasedBefore clock.Timestamp, _ error) {
+	const action = "release backups at once"
 	state, err := r.retention.ReadState(ctx)
 	if err == nil && before == 0 {
-		err = checkUnlocked(state, "release all backups")
+		err = checkUnlocked(state, action)
+	}
+	if releasedBefore = cmp.Or(before, math.MaxInt64); err == nil && state.IsLocked() {
+		state, releasedBefore, err = r.requestBackupRelease(ctx, before)
 	}
 	if err != nil {
 		return 0, 0, err
 	}
-	before = min(cmp.Or(before, state.GetLockHorizon()), state.GetLockHorizon())
-	unlockDelay := describeLock(state).UnlockDelay
-	backupCount, err = r.config.Catalog.ReleaseBackups(ctx, before, r.retention.RequireState(func(current retention.State) error {
-		if describeLock(current).UnlockDelay > unlockDelay {
-			return checkUnlocked(current, "release recent backups")
+	backupCount, err = r.config.Catalog.ReleaseBackups(ctx, releasedBefore, r.retention.RequireState(func(current retention.State) error {
+		if describeLock(current).UnlockDelay > describeLock(state).UnlockDelay {
+			return checkUnlocked(current, action)
 		}
 		return nil
 	}))
-	return backupCount, before, err
+	return backupCount, releasedBefore, err
+}
+
+func (r *Registry) requestBackupRelease(ctx context.Context, before clock.Timestamp) (state retention.State, allowedBefore clock.Timestamp, _ error) {
+	now, err := clock.ReadConfirmed(ctx, r.config.Clock) // A stale reading would shorten the delay.
+	if err != nil {
+		return state, 0, err
+	}
+	state, err = r.retention.UpdateState(ctx, func(state *retention.State) error {
+		allowedBefore = state.RequestBackupRelease(retention.BackupRelease{RequestTime: max(now.Latest, state.ConfirmedTime), Before: before})
+		return nil
+	})
+	return state, allowedBefore, err
 }

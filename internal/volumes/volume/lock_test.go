@@ -20,7 +20,6 @@ func TestLockDelaysDeletedSnapshotsAndBackupsButNotRetention(t *testing.T) {
 	require.NoError(t, getError(f.manager.LockCluster(f.ctx, unlockDelay)))
 	_, instant := f.createOverwrittenDisk("data")
 	require.NoError(t, getError(f.manager.CreateSnapshot(f.ctx, "data", "csi-old", instant)))
-	require.NoError(t, f.manager.SoftDeleteSnapshot(f.ctx, "data", "csi-old"))
 	_, _, err := f.manager.CreateBackup(f.ctx, false)
 	require.NoError(t, err)
 	releaseBackups := func() int {
@@ -34,11 +33,19 @@ func TestLockDelaysDeletedSnapshotsAndBackupsButNotRetention(t *testing.T) {
 		return len(snapshots)
 	}
 
-	f.expireHistory(unlockDelay / 2)
+	f.expireHistory(2 * unlockDelay)
 	require.Greater(t, f.getRecord("data").EarliestTime, instant.Time)
+	require.NoError(t, f.manager.SoftDeleteSnapshot(f.ctx, "data", "csi-old"))
+	require.Zero(t, releaseBackups(), "the delay starts at the request, however old the backup is")
+	_, _, err = f.manager.CreateBackup(f.ctx, false)
+	require.NoError(t, err)
+	f.expireHistory(unlockDelay * 3 / 4)
 	require.Equal(t, []int{1, 0}, []int{countSnapshots(), releaseBackups()})
-	f.expireHistory(unlockDelay)
-	require.Equal(t, []int{0, 1}, []int{countSnapshots(), releaseBackups()})
+	f.expireHistory(unlockDelay / 2)
+	require.Equal(t, []int{0, 1}, []int{countSnapshots(), releaseBackups()}, "the first request does not cover the second backup")
+	require.NoError(t, getError(f.manager.LockCluster(f.ctx, unlockDelay)))
+	f.expireHistory(2 * unlockDelay)
+	require.Zero(t, releaseBackups(), "a new lock cancels the pending releases")
 	require.ErrorIs(t, getError(f.manager.SetRetention(f.ctx, "data", time.Minute, true)), volume.ErrLocked, "a lock does not end by itself")
 
 	first, err := f.manager.UnlockCluster(f.ctx)

@@ -2,6 +2,7 @@ package move_test
 
 import (
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -77,9 +78,7 @@ func TestAdministratorDestroysNoLockedHistory(t *testing.T) {
 
 	t.Log("one of two dead machines can be replaced, but not one of three")
 	west.KillNodes(t, "west-5", "west-6", "west-7")
-	harness.WaitUntil(t, "the nodes are down", func() bool {
-		return strings.Count(west.Execute(t, "cluster", "status", "--json").Stdout, `"down"`) == 3
-	})
+	harness.WaitUntil(t, "the nodes are down", func() bool { return countNodesInState(t, west, "down") == 3 })
 	requireLockRefusal(t, west, "node remove west-7 --destroyed")
 	west.StartNode(t, "west-5")
 	west.Run(t, "node", "remove", "west-7", "--destroyed")
@@ -88,4 +87,28 @@ func TestAdministratorDestroysNoLockedHistory(t *testing.T) {
 	west.Run(t, "volume", "undelete", name)
 	west.AttachVolume(t, name, "--at", after).RequireContent(t, 0, latest)
 	west.AttachVolume(t, name, "--at", "nightly").RequireContent(t, 0, original)
+}
+
+func countNodesInState(t *testing.T, cluster *harness.Cluster, state string) int {
+	return strings.Count(cluster.Execute(t, "cluster", "status", "--json").Stdout, strconv.Quote(state))
+}
+
+func TestDeclarationsWithoutQuorumGiveUpNoLockedCopies(t *testing.T) {
+	runInParallel(t)
+	cluster := harness.StartCluster(t, "--clusters", "west", "--nodes", "7")
+	_, content := createFilledVolume(t, cluster, "orders", mebibyte)
+	cluster.Run(t, "volume", "detach", "orders")
+	cluster.Run(t, "cluster", "lock", "--unlock-delay", "1h")
+	cluster.StopAllNodes(t)
+	for _, name := range []string{"west-0", "west-1", "west-2", "west-3"} {
+		cluster.StartNode(t, name)
+	}
+	cluster.Run(t, "node", "remove", "west-6", "west-5", "west-4", "--destroyed") // The catalog waits for the last, which is a voter.
+	harness.WaitUntil(t, "the catalog has started", func() bool { return countNodesInState(t, cluster, "up") == 4 })
+	requireLockRefusal(t, cluster, "node remove west-6 --destroyed")
+	require.Less(t, countNodesInState(t, cluster, "destroyed"), 3)
+
+	cluster.StartNode(t, "west-6")
+	harness.WaitUntil(t, "the pending declarations apply", func() bool { return countNodesInState(t, cluster, "destroyed") == 2 })
+	cluster.AttachVolume(t, "orders").RequireContent(t, 0, content)
 }

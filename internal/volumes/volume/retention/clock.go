@@ -53,7 +53,6 @@ type Clock struct {
 	saveNeeded chan struct{}
 	// saveCount rises whenever unsaved is cleared.
 	saveCount atomic.Uint64
-	wasLocked atomic.Bool
 }
 
 // NewClock returns a Clock that has confirmed nothing yet.
@@ -74,11 +73,6 @@ func (c *Clock) Run(ctx context.Context, interval time.Duration) error {
 			c.mutex.Unlock()
 		}
 	})
-	sampler.Go(func() {
-		for retry.Sleep(ctx, lockPollInterval) == nil {
-			_, _ = c.ReadState(ctx) // After an error, WasLocked keeps its result.
-		}
-	})
 	for retry.UntilSuccess(ctx, func() error { return c.savePending(ctx) }) == nil {
 		select {
 		case <-c.saveNeeded:
@@ -96,7 +90,6 @@ func (c *Clock) savePending(ctx context.Context) error {
 	_, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.wasLocked.Store(state.IsLocked())
 		observed = c.cluster.ListSteps(c.savedStep) // updateSteps must see a step before it is stored.
 		c.observeTime()
 		c.updateSteps(*state)
@@ -229,7 +222,6 @@ func (c *Clock) advanceState(state *State) {
 	}
 	state.confirmRange(c.continuousSince, end)
 	state.endElapsedLock()
-	c.wasLocked.Store(state.IsLocked())
 }
 
 // ReadState returns the state at the present instant.

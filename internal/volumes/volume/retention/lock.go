@@ -1,17 +1,18 @@
 package retention
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
-// lockPollInterval bounds the age of WasLocked while the catalog is available.
-const lockPollInterval = time.Minute
+// maxBackupReleaseCount bounds Lock.BackupReleases. A further request replaces the newest, which only delays that.
+const maxBackupReleaseCount = 64
 
 // Lock forbids the early destruction of history. Field names are part of the stored format.
 type Lock struct {
@@ -19,6 +20,13 @@ type Lock struct {
 	UnlockDelay time.Duration
 	// UnlockRequestTime is zero unless an unlock is pending.
 	UnlockRequestTime clock.Timestamp `cbor:",omitempty"`
+	// BackupReleases are the requests whose delay had not elapsed at the last one, oldest first.
+	BackupReleases []BackupRelease `cbor:",omitempty"`
+}
+
+// BackupRelease is a request to release the catalog backups from before a time.
+type BackupRelease struct {
+	RequestTime, Before clock.Timestamp
 }
 
 // IsLocked is true during a pending unlock too.
@@ -45,6 +53,24 @@ func (s State) GetLockHorizon() clock.Timestamp {
 	}
 	s.Hold = false
 	return s.GetHorizon(s.Lock.UnlockDelay)
+}
+
+// RequestBackupRelease returns the time before which backups may be released now. While s is locked,
+// it records request, and returns the result of the requests that are older than the unlock delay.
+func (s *State) RequestBackupRelease(request BackupRelease) (before clock.Timestamp) {
+	if !s.IsLocked() {
+		return request.Before
+	}
+	request.Before = min(request.Before, request.RequestTime) // No request covers a later backup.
+	horizon := s.GetLockHorizon()
+	pending := slices.DeleteFunc(s.Lock.BackupReleases, func(earlier BackupRelease) bool {
+		if earlier.RequestTime < horizon {
+			before = max(before, earlier.Before)
+		}
+		return earlier.RequestTime < horizon
+	})
+	s.Lock.BackupReleases = slices.Concat(pending[:min(len(pending), maxBackupReleaseCount-1)], []BackupRelease{request})
+	return min(before, request.Before)
 }
 
 func (s *State) endElapsedLock() {
@@ -77,14 +103,15 @@ func (c *Clock) RequireState(check func(State) error) catalog.Option {
 	}
 }
 
-// WasLocked reports whether the last state that this process has read was locked. It needs no catalog.
-func (c *Clock) WasLocked() bool { return c.wasLocked.Load() }
-
-// HasStoredLock needs no cluster time. It is true until the first SaveState after the end of the lock.
-func HasStoredLock(ctx context.Context, metadata *catalog.Catalog) (bool, error) {
-	record, err := catalog.NewCollection[State](metadata, collectionName).Get(ctx, stateKey)
-	if errors.Is(err, catalog.ErrNotFound) {
-		return false, nil
+// SerializeIfLocked fails a transaction with the error of check while a lock is stored, which is until the first SaveState after its end.
+// Such transactions conflict with each other, so what check reads outside the transaction includes all earlier ones. It needs no cluster time.
+func SerializeIfLocked(metadata *catalog.Catalog, check func() error) catalog.Option {
+	states := catalog.NewCollection[State](metadata, collectionName)
+	return func(tx *catalog.Transaction) error {
+		record, _, err := states.Read(tx, stateKey)
+		if err != nil || !record.Value.IsLocked() {
+			return err
+		}
+		return cmp.Or(check(), states.Write(tx, stateKey, record.Value))
 	}
-	return record.Value.IsLocked(), err
 }

@@ -22,7 +22,6 @@ func TestOnlyConfirmedTimeEndsALock(t *testing.T) {
 		manual.Advance(duration)
 		state, err := retention.SaveState(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, state.IsLocked(), retention.WasLocked())
 		return state.IsLocked()
 	}
 	require.True(t, isLockedAfter(20*time.Minute))
