@@ -18,7 +18,20 @@ The grant names the volume by ID, so it outlives the rename. The standby can the
 There is no record of a group. The first member's transaction stores the instant and a hash of the names, and the others follow concurrently.
 Without the hash, a selector that also matches a standby promoted on an earlier day would have taken that day's instant for all.
 
-## What differs from the model
+## Records outside the catalog
 
-`models/ownership.pml` stores the decision in the handover records of both clusters. The code stores it only in the catalog of the standby's cluster, in the transaction that creates the volume.
-So a restore of that catalog to before the promotion forgets the decision together with the volume, and a restored source that is not paired with that cluster learns nothing.
+The first version stored a promotion only in the catalog. A restore then lost the promoted volume without a word, a restored source that was
+unpaired confirmed its fenced volume again, and a source that had lost its grant answered "stopped", which ended the calls for its fence.
+
+| Option | Against |
+| --- | --- |
+| Ask the peer after a restore | The peer is usually the cluster that has burned. |
+| An intent before the transaction, as for a move | A move's intent has a peer that decides it. An intent of a promotion that then failed would promote the standby in a restore months later. |
+| A record after the transaction | The volume can be attached, and even moved on, before the record exists. |
+| The transaction creates the volume unusable, the record follows, a second transaction frees it (chosen) | One more commit for each volume |
+
+So a record always states a fact, and the replay is a set difference: the events on the nodes that the catalog lacks. A standby returns empty.
+Recording its heads would cost a synced file on five nodes each second.
+
+`cluster status` counts the copies of all records from 64 digests per node, and lists keys only where fewer than three nodes agree.
+It counts twice, 500 ms apart, because a save in progress has one or two copies.

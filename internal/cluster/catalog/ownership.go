@@ -20,6 +20,8 @@ const (
 	ExpectedPeerCollection = "restore-peer"
 	// UnconfirmedMove is the Volume.Leaving of a restored volume that another cluster may own.
 	UnconfirmedMove id.Move = math.MaxUint64
+	// UnrecordedPromotion is the Volume.Leaving of a promoted volume until the handover records have it.
+	UnrecordedPromotion id.Move = math.MaxUint64 - 1
 
 	latestRestoreKey = "latest"
 	// unconfirmedKey holds Restore.Time while any volume may have UnconfirmedMove.

@@ -33,11 +33,10 @@ func (p *process) openMoves() error {
 		Disabled: p.options.DisabledMoveOptimizations, Scheduler: p.scheduler, Registerer: p.registry, FindStandbyPeer: standbyRecords.FindPeer,
 	})
 	p.addInfallibleCleanup(pulls.Close)
-	p.openStandbys(standbyRecords, peerLink, pulls)
+	p.openStandbys(standbyRecords, handovers, peerLink, pulls)
 	p.moves = migration.NewService(migration.Config{
 		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock,
-		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Handovers: handovers, Link: peerLink, Gateway: pulls,
-		ListPromotedLineages:         standbyRecords.ListPromotedLineages,
+		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Handovers: handovers, Standbys: p.standbys, Link: peerLink, Gateway: pulls,
 		CheckNoStrays:                func(ctx context.Context) error { return p.repair.Load().CheckNoStrays(ctx) },
 		ListNodesWithUnreadableDisks: func(ctx context.Context) []id.Node { return p.repair.Load().ListNodesWithUnreadableDisks(ctx) },
 

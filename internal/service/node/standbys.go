@@ -5,6 +5,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 )
@@ -12,10 +13,10 @@ import (
 // notableStandbyLag is the lag from which the status warns about a standby that reports no failure.
 const notableStandbyLag = time.Minute
 
-func (p *process) openStandbys(records *standby.Records, peerLink *link.Link, pulls *gateway.Gateway) {
+func (p *process) openStandbys(records *standby.Records, handovers *handover.Store, peerLink *link.Link, pulls *gateway.Gateway) {
 	p.standbys = standby.NewService(standby.Config{
 		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock, Index: p.index,
-		Volumes: p.volumes, Records: records, Link: peerLink, Gateway: pulls, Logger: p.logger,
+		Volumes: p.volumes, Records: records, Handovers: handovers, Link: peerLink, Gateway: pulls, Logger: p.logger,
 		IsPoolNearlyFull: func() bool { return p.spaceAccount.GetLevel().IsNearlyFull() },
 	})
 }

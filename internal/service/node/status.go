@@ -44,6 +44,8 @@ type observation struct {
 	volumes  *volume.Health
 	pool     repair.ClusterStatus
 	standbys []standby.Info
+	// degradedRecordCount handover records have fewer than three copies.
+	degradedRecordCount int
 }
 
 func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequest) (*varvev1.ClusterStatus, error) {
@@ -80,7 +82,8 @@ func (s *clusterService) observeCluster(ctx context.Context) *observation {
 		defer cancel()
 		var listing sync.WaitGroup
 		defer listing.Wait()
-		listing.Go(func() { o.standbys, _ = s.standbys.List(ctx, "") }) // The reads below report an unavailable catalog.
+		listing.Go(func() { o.standbys, _ = s.standbys.List(ctx, "") })                     // The reads below report an unavailable catalog.
+		listing.Go(func() { o.degradedRecordCount, _ = s.moves.CountDegradedRecords(ctx) }) // A silent node is reported too.
 		health, err := s.volumes.GetHealth(ctx)
 		if err == nil {
 			o.lastCollection, err = gc.GetLastReport(ctx, s.catalog)
@@ -109,6 +112,10 @@ func (o *observation) computeStatus() *varvev1.ClusterStatus {
 	o.addVolumeStatus(status)
 	o.addCollectionStatus(status)
 	o.addStandbyStatus(status)
+	if o.degradedRecordCount > 0 {
+		addFinding(&status.Problems, "%d records of moves, standbys or promotions have fewer than three copies on the running nodes; "+
+			"other nodes copy them within a minute, or log why they cannot", o.degradedRecordCount)
+	}
 	if o.recovery.IsProblem {
 		status.Problems = append(status.Problems, o.recovery.Description)
 	} else if o.recovery.Description != "" {

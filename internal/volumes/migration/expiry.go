@@ -88,10 +88,13 @@ func (s *expirer) selectExpirableMoves(ctx context.Context, peer string, moveIDs
 	return slices.DeleteFunc(moveIDs, func(moveID id.Move) bool { return isNeeded[moveID] }), nil
 }
 
-// selectExpiredMoves is a handover.SelectExpiredFunc. The catalog has each move before its first handover record, unless it was restored since.
+// selectExpiredMoves is a handover.SelectExpiredFunc. The catalog has each move or event before its first handover record, unless it was restored since.
 func (s *expirer) selectExpiredMoves(ctx context.Context, moveIDs []id.Move) ([]id.Move, error) {
 	before, beforeErr := s.Catalog.GetRestore(ctx)
 	unknown, unknownErr := s.Registry.SelectUnknownMoves(ctx, moveIDs)
+	if unknownErr == nil {
+		unknown, unknownErr = s.Standbys.Records.SelectUnknownEvents(ctx, unknown)
+	}
 	if len(unknown) == 0 {
 		return nil, unknownErr
 	}
@@ -100,4 +103,9 @@ func (s *expirer) selectExpiredMoves(ctx context.Context, moveIDs []id.Move) ([]
 		return nil, err
 	}
 	return unknown, nil
+}
+
+// CountDegradedRecords returns the number of handover records with fewer than three copies.
+func (s *expirer) CountDegradedRecords(ctx context.Context) (int, error) {
+	return s.Handovers.CountDegradedRecords(ctx, s.selectExpiredMoves)
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
 )
@@ -188,7 +189,10 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 		return c.fleet.dialCluster(ctx, name)
 	}
 	peerLink := link.New(moves, dialCluster, func() bool { return true }, logger)
-	pulls := gateway.New(gateway.Config{Endpoint: node.Endpoint, Members: node.Members, Registry: moves, Link: peerLink, Pool: node.Client, Index: index})
+	standbyRecords := standby.NewRecords(node.Catalog)
+	pulls := gateway.New(gateway.Config{
+		Endpoint: node.Endpoint, Members: node.Members, Registry: moves, Link: peerLink, Pool: node.Client, Index: index, FindStandbyPeer: standbyRecords.FindPeer,
+	})
 	openReader := func(imports []id.Move) pool.Reader { return pulls.OpenReader(imports, gateway.PriorityDemand) }
 	volumes := volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: node.Members, Endpoint: node.Endpoint,
@@ -203,8 +207,13 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	require.NoError(t, err)
 	handovers, err := handover.Open(handover.Config{Self: node.Name, Endpoint: node.Endpoint, Members: node.Members, FS: node.Disk, Directory: recordDirectory, Logger: logger})
 	require.NoError(t, err)
+	standbys := standby.NewService(standby.Config{
+		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Index: index, Volumes: volumes,
+		Records: standbyRecords, Handovers: handovers, Link: peerLink, Gateway: pulls, IsPoolNearlyFull: func() bool { return false }, Logger: logger,
+	})
 	service := NewService(Config{
-		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,
+		Standbys: standbys,
+		Cluster:  c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,
 		Volumes: volumes, Registry: moves, Handovers: handovers, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
 		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{AvailableBytes: c.availableBytes} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
 		ListNodesWithUnreadableDisks: c.listNodesWithUnreadableDisks,
@@ -222,6 +231,10 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 		var components errgroup.Group
 		components.Go(func() error { return logServer.Run(ctx) })
 		components.Go(func() error { return volumes.Run(ctx) })
+		components.Go(func() error {
+			_ = standbys.Run(ctx) // It reports the end of ctx.
+			return nil
+		})
 		_ = service.Run(ctx, mux.Listen(pki.ServiceMove, pki.RolePeer)) // It reports the end of ctx.
 		pulls.Close()
 		err := components.Wait()

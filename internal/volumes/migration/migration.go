@@ -34,6 +34,7 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/migration/hydration"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -62,6 +63,7 @@ type Config struct {
 	Volumes     *volume.Manager
 	Registry    *registry.Registry
 	Handovers   *handover.Store
+	Standbys    *standby.Service
 	Link        *link.Link
 	Gateway     *gateway.Gateway
 	MeasurePool func(context.Context) PoolUsage
@@ -73,10 +75,8 @@ type Config struct {
 	WaitUntilLossesAreChecked func(context.Context) error
 	// GetLossRevision, if set, lets a hydration end that wait by checking its own blocks. The revision changes with each loss.
 	GetLossRevision func(context.Context) (_ id.Revision, isSettled bool, _ error)
-	// ListPromotedLineages, if set, returns the lineages whose standbys this cluster has promoted.
-	ListPromotedLineages func(context.Context) ([]id.Lineage, error)
-	Disabled             gateway.Optimizations
-	Logger               *slog.Logger
+	Disabled        gateway.Optimizations
+	Logger          *slog.Logger
 }
 
 // Service runs the commands of moves and pairing on any node, and drives this node's share of the open moves.

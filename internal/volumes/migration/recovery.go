@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,7 @@ func (s *recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore
 		if err == nil {
 			err = s.ownerSelector.checkAllVolumesConfirmed(ctx)
 		}
+		err = cmp.Or(err, s.Standbys.RebindGrants(ctx))
 		restore.IsUnconfirmed, restore.HasUnknownPeers = false, false
 	}
 	if err == nil {

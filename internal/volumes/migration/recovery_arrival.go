@@ -56,9 +56,7 @@ func (s *replayer) replayArrival(ctx context.Context, restore catalog.Restore, l
 func (s *replayer) importUnconfirmedVolume(ctx context.Context, restore catalog.Restore, lost lostMove, manifest *registry.Manifest) error {
 	move := lost.Move
 	record := s.destination.newImportedVolume(move, manifest.Volume)
-	record.Name, record.ClaimedName = formatRecoveredName(move.Name, id.Move(move.Volume)), move.Name
-	record.Leaving, record.Epoch = catalog.UnconfirmedMove, restore.GetEpoch()
-	record.MarkLostWrites(restore.Time)
+	markUnconfirmed(&record, restore)
 	move.Root, move.Lineage = record.Root, record.Lineage
 	if err := cmp.Or(s.stageSnapshots(ctx, move, manifest.Snapshots), s.Registry.StoreManifestPages(ctx, move.ID, manifest)); err != nil {
 		return err
@@ -74,4 +72,11 @@ func (s *replayer) importUnconfirmedVolume(ctx context.Context, restore catalog.
 	}
 	_, err := s.Catalog.CreateVolume(ctx, record, append(steps, s.replaceMove(restore, move))...)
 	return err
+}
+
+// markUnconfirmed edits the record of a volume that a replay creates. It gets its name back once it is confirmed.
+func markUnconfirmed(record *catalog.Volume, restore catalog.Restore) {
+	record.Name, record.ClaimedName = formatRecoveredName(record.Name, id.Move(record.ID)), record.Name
+	record.Leaving, record.Epoch = catalog.UnconfirmedMove, restore.GetEpoch()
+	record.MarkLostWrites(restore.Time)
 }

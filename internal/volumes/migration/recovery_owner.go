@@ -13,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/ownership"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
 // lineagesPerRequest keeps the findings within transport.MaxMessageSize.
@@ -47,21 +48,15 @@ func (s *ownerSelector) searchClusters(ctx context.Context, request searchReques
 	// A volume that leaves in between is in the moves.
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
 	records, recordsErr := s.historyExchange.listRecords(ctx, restore.IsReplaying())
-	if errors.Is(recordsErr, handover.ErrUnreadable) { // Only a claim searches during the replay, and it replaces such a record.
-		recordsErr = nil
-	}
+	successors, successorsErr := s.Standbys.ListEndedLineages(ctx, restore.IsReplaying())
 	peers, peersErr := s.Registry.ListPeers(ctx)
-	if err := errors.Join(restoreErr, volumesErr, recordsErr, peersErr); err != nil {
-		return result, err
-	}
-	result.Findings = ownership.DescribeCluster(s.Cluster, request.Lineages, volumes, slices.Collect(maps.Values(records)))
-	if s.ListPromotedLineages != nil {
-		promoted, err := s.ListPromotedLineages(ctx)
-		if err != nil {
+	for _, err := range []error{restoreErr, volumesErr, recordsErr, successorsErr, peersErr} {
+		if err != nil && !errors.Is(err, handover.ErrUnreadable) { // Only a claim searches during the replay, and it replaces such a record.
 			return result, err
 		}
-		result.Findings.AddPromotions(s.Cluster, request.Lineages, promoted)
 	}
+	result.Findings = ownership.DescribeCluster(s.Cluster, request.Lineages, volumes, slices.Collect(maps.Values(records)))
+	result.Findings.AddPromotions(request.Lineages, successors)
 	var targets []string
 	for _, peer := range peers {
 		if !slices.Contains(request.Asked, peer.Name) && (!restore.IsUnconfirmed || !slices.Contains(restore.DestroyedPeers, peer.Name)) {
@@ -200,6 +195,9 @@ func (s *ownerSelector) renameVolumeInDoubt(ctx context.Context, restore catalog
 	return s.confirmVolume(ctx, restore, fenced, func(current *catalog.Volume) {
 		current.StartLineage()
 		current.Name = formatRecoveredName(name, id.Move(current.Lineage))
+		if decided.IsSuperseded() {
+			current.Name, current.Hold = volume.FormatSupersededName(name, current.ID), true
+		}
 	})
 }
 

@@ -44,6 +44,9 @@ func (s *replayer) replayMoves(ctx context.Context, restore catalog.Restore, onl
 	if err := errors.Join(s.markOpenMoves(ctx, restore), s.Handovers.FetchFromAllNodes(ctx)); err != nil {
 		return err
 	}
+	if err := s.replayStandbyEvents(ctx, restore); err != nil {
+		return err
+	}
 	lostMoves, waitingMoves, waitErr := s.listLostMoves(ctx, restore, onlyPeer)
 	var arrivals, departures []lostMove
 	for _, lost := range lostMoves {

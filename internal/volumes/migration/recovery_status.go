@@ -85,7 +85,8 @@ func (s *recovery) describeLostArrivals(ctx context.Context, restore catalog.Res
 		return "", err
 	}
 	moves, err := s.Registry.ListMoves(ctx, true)
-	var names []string
+	names, promotionsErr := s.Standbys.Records.ListLostPromotions(ctx, restore.Time)
+	err = errors.Join(err, promotionsErr)
 	for _, move := range moves {
 		if move.Direction == registry.Incoming && move.RestoreTime == restore.Time && move.Reason == reasonLostArrival {
 			names = append(names, move.Name)
@@ -94,6 +95,6 @@ func (s *recovery) describeLostArrivals(ctx context.Context, restore catalog.Res
 	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) == 0 {
 		return "", err
 	}
-	return fmt.Sprintf("the catalog restore could not recover %d volumes that arrived after its backup, or some of their blocks or snapshots, including %q; "+
+	return fmt.Sprintf("the catalog restore could not recover %d volumes that arrived after its backup by a move or a promotion, or some of their blocks or snapshots, including %q; "+
 		"the next backup ends this warning", len(names), names[:min(len(names), maxListedNameCount)]), nil
 }

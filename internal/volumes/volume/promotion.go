@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/base/block"
@@ -15,9 +16,14 @@ import (
 // maxSupersededPrefixLength leaves room in a name for the suffix of a superseded volume.
 const maxSupersededPrefixLength = 200
 
+var errPromotionComplete = errors.New("the promotion is complete")
+
 // PromoteHead creates a volume with the name and the history of a standby, restored to the instant that selectInstant returns.
 // It starts a new lineage, and refuses the instants after the watermark, at which the source may have had further writes.
-func (l *Lifecycle) PromoteHead(ctx context.Context, selectInstant func(*catalog.Transaction) (HeadInstant, error), steps ...catalog.Option) error {
+// onCreate is a step of that transaction. The volume accepts no command until CompletePromotion.
+func (l *Lifecycle) PromoteHead(
+	ctx context.Context, selectInstant func(*catalog.Transaction) (HeadInstant, error), onCreate func(*catalog.Transaction, catalog.Volume) error,
+) error {
 	return l.useHead(ctx, selectInstant, func(source HeadInstant, pin catalog.Pin, view *timeindex.View) error {
 		newest, err := l.pins.openView(ctx, pinnedState{pin: pin, isNewest: true})
 		if err != nil {
@@ -32,7 +38,7 @@ func (l *Lifecycle) PromoteHead(ctx context.Context, selectInstant func(*catalog
 		// CreatedAt precedes the history, because a group restore skips the volumes that were created after its instant.
 		volume := catalog.Volume{
 			ID: id.NewRandom[id.Volume](), Name: source.Name, Retention: head.Retention, Labels: head.Labels, Has512ByteSectors: head.Has512ByteSectors,
-			CreatedAt: head.EarliestTime, EarliestTime: head.EarliestTime, PublishedTime: stamp,
+			CreatedAt: head.EarliestTime, EarliestTime: head.EarliestTime, PublishedTime: stamp, Leaving: catalog.UnrecordedPromotion,
 			FormerIDs: []id.Volume{source.Volume}, // A Kubernetes claim waits for a volume that has arrived, instead of getting an empty one.
 		}
 		delete(volume.Labels, claimlabels.GrantLabel) // Only this cluster's operators choose its namespace.
@@ -53,15 +59,42 @@ func (l *Lifecycle) PromoteHead(ctx context.Context, selectInstant func(*catalog
 		}
 		return l.destage.ExtendRoot(ctx, head.Root, nil, change, func(root block.Hash, requireFloor catalog.Option) error {
 			volume.Root = root
-			_, err := l.config.Catalog.CreateVolume(ctx, volume, append([]catalog.Option{requireFloor, catalog.RequirePin(pin.ID)}, steps...)...)
+			_, err := l.config.Catalog.CreateVolume(ctx, volume, requireFloor, catalog.RequirePin(pin.ID), func(tx *catalog.Transaction) error { return onCreate(tx, volume) })
 			return err
 		})
 	})
 }
 
+// CompletePromotion makes a volume of PromoteHead usable, unless it is already. The backup of backupTime, unless that is zero,
+// retains the first root of the volume, from which a restore to before the promotion recovers it.
+func (l *Lifecycle) CompletePromotion(ctx context.Context, volumeID id.Volume, backupTime clock.Timestamp) error {
+	pin := catalog.Pin{ID: id.NewRandom[id.Pin](), Volume: volumeID, Purpose: catalog.PinBackup, BackupTime: backupTime}
+	_, err := l.config.Catalog.UpdateVolume(ctx, catalog.Volume{ID: volumeID}, func(volume *catalog.Volume) error {
+		if volume.Leaving != catalog.UnrecordedPromotion {
+			return errPromotionComplete
+		}
+		volume.Leaving, pin.Root = 0, volume.Root
+		return nil
+	}, func(tx *catalog.Transaction) error {
+		if backupTime == 0 {
+			return nil
+		}
+		return catalog.SetPin(pin)(tx)
+	})
+	if errors.Is(err, errPromotionComplete) || errors.Is(err, catalog.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// FormatSupersededName returns the name that Supersede gives to a volume.
+func FormatSupersededName(name string, volumeID id.Volume) string {
+	return fmt.Sprintf("%.*s-superseded-%s", maxSupersededPrefixLength, name, volumeID)
+}
+
 // Supersede fences the writer of a volume whose standby takes its place. The volume remains, on hold and in a new lineage,
-// as NAME-superseded-ID, so no workload that knows name reaches it again. A repetition completes the fence.
-func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name string) (newName string, _ error) {
+// as NAME-superseded-ID, so no workload that knows name reaches it again. steps join the transaction of the rename. A repetition completes the fence.
+func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name string, steps ...catalog.Option) (newName string, _ error) {
 	volume, err := f.config.Catalog.GetVolume(ctx, volumeID)
 	if err != nil {
 		return "", err
@@ -69,8 +102,8 @@ func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name string)
 	if volume.GetClaimedName() != name {
 		return volume.Name, f.resumeFence(ctx, volume)
 	}
-	newName = fmt.Sprintf("%.*s-superseded-%s", maxSupersededPrefixLength, name, volumeID)
-	_, err = f.Fence(ctx, volume, func(volume *catalog.Volume) error {
+	newName = FormatSupersededName(name, volumeID)
+	_, err = f.fenceWithConditions(ctx, volume, func(volume *catalog.Volume) error {
 		if isPurged(*volume) {
 			return checkNotDeleted(*volume)
 		}
@@ -79,6 +112,6 @@ func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name string)
 		}
 		volume.Name, volume.Hold = newName, true
 		return checkNotLeaving(*volume)
-	})
+	}, steps...)
 	return newName, ignoreFullPool(err)
 }

@@ -57,6 +57,9 @@ func checkNotLeaving(volume catalog.Volume) error {
 		return fmt.Errorf("%w, or may have since the catalog's backup: %q is usable once every paired cluster has answered and its owner is proved, "+
 			"or after `varve cluster claim`; see `varve cluster status`", ErrMoving, volume.Name)
 	}
+	if volume.Leaving == catalog.UnrecordedPromotion {
+		return fmt.Errorf("%w: %q is usable once three nodes have recorded its promotion; see `varve standby list`", ErrMoving, volume.Name)
+	}
 	if volume.Leaving != 0 {
 		return fmt.Errorf("%w: see `varve volume moves`, or run `varve volume move %s --abort`", ErrMoving, volume.Name)
 	}

@@ -1,9 +1,9 @@
-// Package handover keeps the records of moves on the disks of all nodes, where a restore of the catalog does not change them.
+// Package handover keeps the records of moves, and other events that decide ownership, on the disks of all nodes, where a restore of the catalog does not change them.
 //
 // Invariants:
 //   - A part of a record never changes, so any copy of it is current.
 //   - A save returns once three nodes have synced the part. Every other node copies it in the background.
-//   - A node deletes a record only after the catalog has deleted the outcome of its move.
+//   - A node deletes a record only after the catalog has deleted the outcome of its move, or its event.
 package handover
 
 import (
@@ -73,6 +73,8 @@ type part struct {
 	// Manifest is set at StageOffered, and Snapshots in its further pages.
 	Manifest  *registry.Manifest `cbor:",omitempty"`
 	Snapshots []catalog.Snapshot `cbor:",omitempty"`
+	// Event is set at stageEvent.
+	Event []byte `cbor:",omitempty"`
 }
 
 func splitIntent(move registry.Move, manifest *registry.Manifest) (parts []part) {
@@ -105,6 +107,20 @@ func (s *Store) SaveOutcome(ctx context.Context, move registry.Move, stage Stage
 // ListRecords returns the highest stage of each move that this node has. After FetchFromAllNodes, those are all of the cluster.
 // With ErrUnreadable, it also returns the readable ones.
 func (s *Store) ListRecords(ctx context.Context) (records []Record, err error) {
+	for _, key := range s.listHighestKeys() {
+		if key.Stage >= stageEvent {
+			continue
+		}
+		loaded, loadErr := s.files.loadPart(ctx, key)
+		if err = cmp.Or(err, loadErr); loadErr == nil && loaded.Move != nil { // It may have expired since the listing.
+			records = append(records, Record{Move: *loaded.Move, Stage: loaded.Key.Stage})
+		}
+	}
+	return records, err
+}
+
+// listHighestKeys returns the key of the highest stage of each record, by ID.
+func (s *Store) listHighestKeys() (keys []partKey) {
 	stages := map[id.Move]Stage{}
 	for _, key := range s.files.listAllKeys() {
 		if key.Page == 0 {
@@ -112,12 +128,9 @@ func (s *Store) ListRecords(ctx context.Context) (records []Record, err error) {
 		}
 	}
 	for _, moveID := range slices.Sorted(maps.Keys(stages)) {
-		loaded, loadErr := s.files.loadPart(ctx, partKey{Move: moveID, Stage: stages[moveID]})
-		if err = cmp.Or(err, loadErr); loadErr == nil && loaded.Move != nil { // It may have expired since the listing.
-			records = append(records, Record{Move: *loaded.Move, Stage: loaded.Key.Stage})
-		}
+		keys = append(keys, partKey{Move: moveID, Stage: stages[moveID]})
 	}
-	return records, err
+	return keys
 }
 
 // GetIntent returns the zero Move and a nil manifest if this node has no intent of the move.

@@ -1,8 +1,10 @@
 package handover
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,7 +21,7 @@ const (
 	scrubInterval = time.Hour
 )
 
-// SelectExpiredFunc returns those of moveIDs whose outcome the catalog has deleted.
+// SelectExpiredFunc returns those of moveIDs whose outcome or event the catalog has deleted.
 type SelectExpiredFunc func(ctx context.Context, moveIDs []id.Move) ([]id.Move, error)
 
 // Run keeps this node's records complete, intact and unexpired, until ctx ends.
@@ -72,6 +74,7 @@ func (s *Store) scrubFiles(ctx context.Context, selectExpired SelectExpiredFunc)
 	expired, selectErr := selectExpired(ctx, moveIDs)
 	for _, moveID := range expired {
 		err = errors.Join(err, s.deleteEarlierRecord(moveID))
+		slices.SortFunc(keysByMove[moveID], func(a, b partKey) int { return cmp.Compare(a.Stage, b.Stage) }) // No earlier stage may remain alone.
 		for _, key := range keysByMove[moveID] {
 			err = errors.Join(err, s.files.deletePart(ctx, key))
 		}

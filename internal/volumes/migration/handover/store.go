@@ -76,6 +76,9 @@ func Open(config Config) (*Store, error) {
 	transport.HandleTyped(config.Endpoint, fetchMethod, func(ctx context.Context, _, holder id.Node) (struct{}, error) {
 		return struct{}{}, s.fetchParts(ctx, holder, nil)
 	})
+	transport.HandleTyped(config.Endpoint, inventoryMethod, func(_ context.Context, _ id.Node, buckets []uint) (inventory, error) {
+		return stored.getInventory(buckets), nil
+	})
 	return s, nil
 }
 

@@ -206,3 +206,39 @@ func TestRecordThatNoNodeCanReadIsNotAbsent(t *testing.T) {
 		require.Equal(t, 4, c.countHolders())
 	})
 }
+
+func TestRecordsWithFewerThanThreeCopiesAreCounted(t *testing.T) {
+	runWithNodes(t, 7, func(t *testing.T, c *testCluster) {
+		var isExpired atomic.Bool
+		requireCount := func(expected int) {
+			t.Helper()
+			count, err := c.stores[0].CountDegradedRecords(t.Context(), func(_ context.Context, moveIDs []id.Move) ([]id.Move, error) {
+				if isExpired.Load() {
+					return moveIDs, nil
+				}
+				return nil, nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, expected, count)
+		}
+		// Both records share a bucket, and no three nodes have the same ones.
+		keys := []partKey{{Move: 1, Stage: stageEvent}, {Move: 1 + bucketCount, Stage: stageEvent}}
+		for index, holders := range [][]*Store{c.stores[1:4], c.stores[3:6]} {
+			for _, holder := range holders {
+				require.NoError(t, holder.files.savePart(t.Context(), part{Key: keys[index]}))
+			}
+		}
+		requireCount(0)
+		c.stores[1].files.addKey(keys[0], false)
+		requireCount(1)
+		down := membershiptest.NewNode("n5")
+		down.Up = false
+		c.members.SetNode(down)
+		requireCount(2)
+		isExpired.Store(true)
+		requireCount(0)
+		isExpired.Store(false)
+		c.startRepair(&isExpired)
+		requireCount(0)
+	})
+}

@@ -66,15 +66,17 @@ func (f Findings) AddEvidence(lineage id.Lineage, added Evidence) {
 // promotedEpoch exceeds the epoch of any move, because a standby does not know that of its source. A claim can still exceed it.
 const promotedEpoch id.OwnershipEpoch = 1 << 62
 
-// AddPromotions adds, for those of lineages that are in promoted, the evidence that cluster has replaced them by a standby.
-func (f Findings) AddPromotions(cluster string, lineages, promoted []id.Lineage) {
-	promoted = slices.Sorted(slices.Values(promoted))
+// AddPromotions adds, for those of lineages that have a cluster in successors, the evidence that a volume there has replaced them.
+func (f Findings) AddPromotions(lineages []id.Lineage, successors map[id.Lineage]string) {
 	for _, lineage := range lineages {
-		if _, isPromoted := slices.BinarySearch(promoted, lineage); isPromoted {
+		if cluster, isEnded := successors[lineage]; isEnded {
 			f.AddEvidence(lineage, Evidence{ImportedEpoch: promotedEpoch, Destinations: []string{cluster}})
 		}
 	}
 }
+
+// IsSuperseded reports whether a promotion has ended the lineage.
+func (d Decision) IsSuperseded() bool { return d.HighestEpoch >= promotedEpoch }
 
 // DescribeCluster returns the evidence that the volumes and moves of one cluster give on lineages.
 func DescribeCluster(cluster string, lineages []id.Lineage, volumes []catalog.Volume, records []handover.Record) Findings {

@@ -22,16 +22,15 @@ func (s *Service) handleCreate(ctx context.Context, peer string, request feedReq
 		return struct{}{}, err
 	}
 	r, refusal := s.Records, s.checkNewStandby(ctx, request)
+	var stored feed
 	_, err := s.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
 		existing, exists, err := r.standbys.Read(tx, request.Name)
-		switch {
+		switch stored = existing.Value; {
 		case err != nil:
 			return err
 		case !exists:
-			return cmp.Or(refusal, r.progress.Write(tx, request.Name, progress{}), r.standbys.Write(tx, request.Name, feed{
-				ID: request.ID, Name: request.Name, Peer: peer, Lineage: request.Lineage, CreatedAt: s.readTime(),
-				Volume: id.NewRandom[id.Volume](), Pin: id.NewRandom[id.Pin](), HoldPin: id.NewRandom[id.Pin](),
-			}))
+			stored = s.newStandby(peer, request)
+			return cmp.Or(refusal, r.putFeed(standbyCreated, stored)(tx))
 		case existing.Value.ID != request.ID || existing.Value.Peer != peer:
 			return fmt.Errorf("%w: cluster %q has a standby of another volume %q; its administrator can run `varve standby delete %[3]s`",
 				volume.ErrExists, s.Cluster, request.Name)
@@ -46,7 +45,17 @@ func (s *Service) handleCreate(ctx context.Context, peer string, request feedReq
 		current.Value.Failure = failure{}
 		return r.progress.Write(tx, request.Name, current.Value)
 	})
-	return struct{}{}, err
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, s.saveEvent(ctx, stored.getEventID())
+}
+
+func (s *Service) newStandby(peer string, request feedRequest) feed {
+	return feed{
+		ID: request.ID, Name: request.Name, Peer: peer, Lineage: request.Lineage, CreatedAt: s.readTime(),
+		Volume: id.NewRandom[id.Volume](), Pin: id.NewRandom[id.Pin](), HoldPin: id.NewRandom[id.Pin](),
+	}
 }
 
 func (s *Service) checkNameFree(ctx context.Context, name string) error {
@@ -81,6 +90,11 @@ func (s *Service) checkNewStandby(ctx context.Context, request feedRequest) erro
 // Delete drops a standby of this cluster with its history, if it exists. The source ends its grant if it answers.
 func (s *Service) Delete(ctx context.Context, name string, conditions ...catalog.Option) error {
 	r := s.Records
+	if current, err := r.progress.Get(ctx, name); err == nil { // Nothing else would complete an interrupted promotion.
+		if err := s.completePromotions(ctx, []*member{{standby: feed{Name: name}, progress: current.Value}}); err != nil {
+			return err
+		}
+	}
 	var deleted feed
 	var done promotion
 	remove := func(tx *catalog.Transaction) error {
@@ -92,17 +106,20 @@ func (s *Service) Delete(ctx context.Context, name string, conditions ...catalog
 		for _, guarded := range current.Guards {
 			err = errors.Join(err, catalog.DeletePin(guarded.Pin)(tx))
 		}
-		return errors.Join(err, r.standbys.Remove(tx, name), r.progress.Remove(tx, name))
+		return errors.Join(err, r.standbys.Remove(tx, name), r.progress.Remove(tx, name), r.events.Remove(tx, standby.getEventID().String()))
 	}
 	_, err := s.Catalog.Transact(ctx, append([]catalog.Option{remove, s.Volumes.RequireUnlocked("drop a standby"), s.Volumes.RequireNoClusterHold()}, conditions...)...)
 	if errors.Is(err, volume.ErrNotFound) {
 		return nil
 	}
-	if err == nil && done.To == 0 {
+	if err != nil {
+		return err
+	}
+	if done.To == 0 {
 		// Otherwise the source lists the standby as stopped, until its own deletion.
 		_, _ = callPeer[struct{}](ctx, s, deleted.Peer, optionalPeerTimeout, endMethod, deleted.newRequest())
 	}
-	return err
+	return s.Handovers.CancelEvent(ctx, deleted.getEventID())
 }
 
 func (r *Records) readStandby(tx *catalog.Transaction, name string) (feed, progress, error) {

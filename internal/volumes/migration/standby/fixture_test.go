@@ -34,6 +34,7 @@ import (
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/logstore"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
@@ -155,9 +156,10 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 		Self: node.Name, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables, Store: node.Store,
 		Index: index, Pool: node.Client, ApplyRetention: volumes.ApplyRetention, FS: node.Disk, SpoolDirectory: "/marks", Logger: logger,
 	})
+	handovers, handoversErr := handover.Open(handover.Config{Self: node.Name, Endpoint: node.Endpoint, Members: node.Members, FS: node.Disk, Directory: "/records", Logger: logger})
 	service := NewService(Config{
 		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: exactClock{}, Index: index, Volumes: volumes,
-		Records: records, Link: peerLink, Gateway: pulls, Logger: logger,
+		Records: records, Handovers: handovers, Link: peerLink, Gateway: pulls, Logger: logger,
 		IsPoolNearlyFull: func() bool {
 			check := c.onSpaceCheck.Load()
 			return check != nil && (*check)()
@@ -165,7 +167,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	})
 	credential, credentialErr := c.authority.Issue(pki.RoleNode, c.name, 24*time.Hour)
 	tlsConfig, err := credential.NewServerConfig()
-	require.NoError(t, errors.Join(storeErr, collectorErr, credentialErr, err))
+	require.NoError(t, errors.Join(storeErr, collectorErr, handoversErr, credentialErr, err))
 	listener := bufconn.Listen(64 << 10)
 	mux := transport.NewMux(listener, tlsConfig, nil)
 	if node.Name == "n0" {

@@ -68,6 +68,9 @@ func (p progress) newReport() report {
 	if p.Promotion.To != 0 {
 		result.Failure.State, result.Watermark = Promoted, p.Promotion.To
 	}
+	if p.IsLost {
+		result.Failure.Cause = strings.TrimSuffix("a catalog restore has lost its data, so it needs a new first copy; "+p.Failure.Cause, "; ")
+	}
 	if len(p.Guards) > 0 {
 		result.GuardTime, result.GuardReason = p.Guards[0].Head.Watermark, p.Guards[0].Reason
 	}

@@ -27,6 +27,9 @@ const (
 	// catchUpTimeout bounds the wait for the last writes of the fenced sources.
 	catchUpTimeout      = time.Minute
 	catchUpPollInterval = 200 * time.Millisecond
+	// promotionsPerBatch volumes are created, and then made attachable. A follower does the latter after completionDelay.
+	promotionsPerBatch = 256
+	completionDelay    = 5 * time.Second
 )
 
 // promotion is set in the transaction that creates the volume of a standby.
@@ -35,6 +38,8 @@ type promotion struct {
 	To, CreatedAt clock.Timestamp
 	// GroupHash identifies the names of the command, so that only a repetition continues at To.
 	GroupHash uint64
+	// Volume is the ID of the volume, and of the event.
+	Volume id.Volume
 	// IsSettled means that the source has fenced its volume or has withdrawn its grant, and needs no further call.
 	IsSettled bool `cbor:",omitempty"`
 }
@@ -68,8 +73,11 @@ type member struct {
 func (s *Service) Promote(ctx context.Context, request PromoteRequest) (result PromoteResult, _ error) {
 	names := slices.Compact(slices.Sorted(slices.Values(request.Names)))
 	groupHash := xxhash.Sum64String(strings.Join(names, " "))
-	pending, instant, err := s.listPendingMembers(ctx, names, groupHash, request.Time)
-	if err != nil || len(pending) == 0 {
+	pending, promoted, instant, err := s.listMembers(ctx, names, groupHash, request.Time)
+	if err := cmp.Or(err, s.checkEventsReplayed(ctx)); err != nil {
+		return result, err
+	}
+	if err := s.completePromotions(ctx, promoted); err != nil || len(pending) == 0 {
 		return PromoteResult{Time: instant}, err
 	}
 	if _, err := selectInstant(pending, instant); err != nil {
@@ -92,50 +100,55 @@ func (s *Service) Promote(ctx context.Context, request PromoteRequest) (result P
 		}
 	}
 	promote := func(m *member) error {
-		return s.promoteMember(ctx, m.standby, promotion{To: result.Time, GroupHash: groupHash})
+		return s.promoteMember(ctx, m, promotion{To: result.Time, GroupHash: groupHash})
 	}
 	// The first transaction fixes the instant, for a repetition and for a concurrent call.
 	if err := promote(pending[0]); err != nil {
 		return result, err
 	}
-	return result, runForMembers(pending[1:], promote)
+	for batch := range slices.Chunk(pending, promotionsPerBatch) {
+		if err := errors.Join(runConcurrently(batch, promote), s.completePromotions(ctx, batch)); err != nil {
+			return result, err
+		}
+	}
+	return result, nil
 }
 
-func runForMembers(members []*member, operation func(*member) error) error {
+func runConcurrently[Item any](items []Item, operation func(Item) error) error {
 	var group errgroup.Group
 	group.SetLimit(promotionConcurrency)
-	for _, m := range members {
-		group.Go(func() error { return operation(m) })
+	for _, item := range items {
+		group.Go(func() error { return operation(item) })
 	}
 	return group.Wait()
 }
 
-// listPendingMembers returns the standbys that are not promoted yet, and requested or the instant of the others.
-func (s *Service) listPendingMembers(ctx context.Context, names []string, groupHash uint64, requested clock.Timestamp) (pending []*member, _ clock.Timestamp, _ error) {
+// listMembers returns the standbys in names, and requested or the instant of those that are promoted.
+func (s *Service) listMembers(ctx context.Context, names []string, groupHash uint64, requested clock.Timestamp) (pending, promoted []*member, _ clock.Timestamp, _ error) {
 	if len(names) == 0 {
-		return nil, 0, fmt.Errorf("%w: a promotion needs the name of a standby", volume.ErrInvalidArgument)
+		return nil, nil, 0, fmt.Errorf("%w: a promotion needs the name of a standby", volume.ErrInvalidArgument)
 	}
 	members := map[string]*member{}
 	if err := s.visitStandbys(ctx, func(standby feed, current progress) {
 		members[standby.Name] = &member{standby: standby, progress: current}
 	}); err != nil {
-		return nil, 0, err
+		return nil, nil, 0, err
 	}
 	for _, name := range names {
 		m := members[name]
 		if m == nil {
-			return nil, 0, newNotFoundError(name)
+			return nil, nil, 0, newNotFoundError(name)
 		}
 		switch done := m.progress.Promotion; {
 		case done.To == 0:
 			pending = append(pending, m)
 		case done.GroupHash != groupHash || done.To != cmp.Or(requested, done.To):
-			return nil, 0, newPromotedError(name, done)
+			return nil, nil, 0, newPromotedError(name, done)
 		default:
-			requested = done.To
+			requested, promoted = done.To, append(promoted, m)
 		}
 	}
-	return pending, requested, runForMembers(pending, func(m *member) error { return s.checkNameFree(ctx, m.standby.Name) })
+	return pending, promoted, requested, runConcurrently(pending, func(m *member) error { return s.checkNameFree(ctx, m.standby.Name) })
 }
 
 func newPromotedError(name string, done promotion) error {
@@ -168,7 +181,7 @@ func (s *Service) fenceSources(ctx context.Context, members []*member, isSourceS
 		timeout = optionalPeerTimeout
 	}
 	var failuresByPeer sync.Map // A silent peer costs one timeout, and not one for each standby.
-	return runForMembers(members, func(m *member) (err error) {
+	return runConcurrently(members, func(m *member) (err error) {
 		if failure, hasFailed := failuresByPeer.Load(m.standby.Peer); hasFailed {
 			err = failure.(error)
 		} else if m.fenceTime, err = callPeer[clock.Timestamp](ctx, s, m.standby.Peer, timeout, supersedeMethod, m.standby.newRequest()); errors.Is(err, ErrPeerUnavailable) {
@@ -204,34 +217,66 @@ func (s *Service) waitForLastWrites(ctx context.Context, members []*member) erro
 	}
 }
 
-func (s *Service) promoteMember(ctx context.Context, standby feed, decided promotion) error {
-	r := s.Records
-	decided.CreatedAt = s.readTime()
-	err := s.Volumes.PromoteHead(ctx, r.selectHeadInstant(standby.Name, decided.To), requireFeed(r.standbys, standby), func(tx *catalog.Transaction) error {
-		_, current, err := r.readStandby(tx, standby.Name)
-		if err != nil || current.Promotion.To != 0 {
-			return cmp.Or(err, catalog.ErrExists)
+// promoteMember creates the volume of m, which completePromotions makes attachable, and sets the promotion of m.
+func (s *Service) promoteMember(ctx context.Context, m *member, decided promotion) error {
+	r, standby := s.Records, m.standby
+	if m.progress.Promotion.To == 0 {
+		err := s.Volumes.PromoteHead(ctx, r.selectHeadInstant(standby.Name, decided.To), func(tx *catalog.Transaction, created catalog.Volume) error {
+			_, current, err := r.readStandby(tx, standby.Name)
+			if err != nil || current.Promotion.To != 0 {
+				return cmp.Or(err, catalog.ErrExists)
+			}
+			decided.CreatedAt, decided.Volume = s.readTime(), created.ID
+			return cmp.Or(requireFeed(r.standbys, standby)(tx), r.markPromoted(tx, standby, current, decided),
+				r.putEvent(event{ID: id.Move(created.ID), Kind: standbyPromoted, Feed: standby, Promotion: decided, Volume: &created})(tx))
+		})
+		if !errors.Is(err, catalog.ErrExists) {
+			if err == nil {
+				m.progress.Promotion = decided
+			}
+			return err
 		}
-		promoted := standby
-		promoted.IsPromoted, current.Promotion, current.Failure = true, decided, failure{}
-		return errors.Join(
-			r.standbys.Write(tx, standby.Name, promoted), r.progress.Write(tx, standby.Name, current), catalog.DeletePin(standby.HoldPin)(tx),
-			r.promotedLineages.Write(tx, fmt.Sprintf("%016x", uint64(standby.Lineage)), standby.Lineage))
-	})
-	if !errors.Is(err, catalog.ErrExists) {
-		return err
+		current, err := r.progress.Get(ctx, standby.Name)
+		if m.progress = current.Value; err != nil {
+			return err
+		}
 	}
-	current, err := r.progress.Get(ctx, standby.Name)
-	switch done := current.Value.Promotion; {
-	case err != nil || done.To == decided.To:
-		return err
-	case done.To != 0:
+	switch done := m.progress.Promotion; done.To {
+	case decided.To:
+		return nil
+	case 0:
+		return s.newNameConflictError(standby.Name)
+	default:
 		return newPromotedError(standby.Name, done)
 	}
-	return s.newNameConflictError(standby.Name)
 }
 
-// settlePromotion repeats the fence of the source until that answers. It deletes the standby once its minimum retention has
+func (r *Records) markPromoted(tx *catalog.Transaction, standby feed, current progress, decided promotion) error {
+	standby.IsPromoted, current.Promotion, current.Failure = true, decided, failure{}
+	return errors.Join(r.standbys.Write(tx, standby.Name, standby), r.progress.Write(tx, standby.Name, current), catalog.DeletePin(standby.HoldPin)(tx))
+}
+
+// completePromotions saves the events of the promoted members, and then makes their volumes attachable.
+func (s *Service) completePromotions(ctx context.Context, members []*member) error {
+	members = slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.progress.Promotion.To == 0 })
+	if len(members) == 0 {
+		return nil
+	}
+	// Any later backup has the volumes.
+	backupTimes, err := s.Catalog.GetBackupTimes(ctx)
+	if err != nil {
+		return err
+	}
+	return runConcurrently(members, func(m *member) error {
+		volumeID := m.progress.Promotion.Volume
+		if err := s.saveEvent(ctx, id.Move(volumeID)); err != nil {
+			return fmt.Errorf("record the promotion of %q: %w", m.standby.Name, err)
+		}
+		return s.Volumes.CompletePromotion(ctx, volumeID, backupTimes.Latest)
+	})
+}
+
+// settlePromotion completes an interrupted promotion, and repeats the fence of the source until that answers. It deletes the standby once its minimum retention has
 // passed too. Until then, the standby lets an interrupted promotion continue, and keeps its guards.
 func (f *follower) settlePromotion(ctx context.Context, current catalog.Record[progress]) error {
 	next := current.Value
@@ -241,6 +286,9 @@ func (f *follower) settlePromotion(ctx context.Context, current catalog.Record[p
 			return err
 		}
 		return f.Delete(ctx, f.standby.Name, requireFeed(f.Records.standbys, f.standby))
+	}
+	if err := f.completeInterruptedPromotion(ctx, next); err != nil {
+		return err
 	}
 	_, err := callPeer[clock.Timestamp](ctx, f.Service, f.standby.Peer, fenceTimeout, supersedeMethod, f.standby.newRequest())
 	if err == nil || errors.Is(err, errStopped) {
@@ -254,25 +302,42 @@ func (f *follower) settlePromotion(ctx context.Context, current catalog.Record[p
 	return err
 }
 
-// handleSupersede returns an instant after which the volume has no write under its name.
-func (s *Service) handleSupersede(ctx context.Context, peer string, request feedRequest) (clock.Timestamp, error) {
-	grant, err := s.getGrant(ctx, peer, request)
-	if err != nil {
-		return 0, err
+// completeInterruptedPromotion returns once the volume is attachable. It leaves that to the command for completionDelay.
+func (f *follower) completeInterruptedPromotion(ctx context.Context, current progress) error {
+	for start := time.Now(); ; {
+		record, err := f.Catalog.GetVolume(ctx, current.Promotion.Volume)
+		switch {
+		case err != nil || record.Leaving != catalog.UnrecordedPromotion:
+			return ignoreNotFound(err)
+		case time.Since(start) >= completionDelay:
+			return f.completePromotions(ctx, []*member{{standby: f.standby, progress: current}})
+		}
+		if err := retry.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
 	}
-	newName, err := s.Volumes.Supersede(ctx, grant.Volume, grant.Name)
-	if err != nil {
-		return 0, s.translateMissingVolume(grant, err)
-	}
-	s.Logger.Warn("a peer promotes the standby of a volume, which is fenced, renamed and on hold", "volume", grant.Name, "name", newName, "peer", peer)
-	return s.Clock.ReadInterval().Latest, nil
 }
 
-// ListPromotedLineages returns the lineages that a promotion in this cluster has ended. A restored source must not revive them.
-func (r *Records) ListPromotedLineages(ctx context.Context) (lineages []id.Lineage, _ error) {
-	records, err := r.promotedLineages.List(ctx, "")
-	for _, record := range records {
-		lineages = append(lineages, record.Value)
+// handleSupersede returns an instant after which the volume has no write under its name.
+func (s *Service) handleSupersede(ctx context.Context, peer string, request feedRequest) (clock.Timestamp, error) {
+	restoreErr := s.checkRestoreConfirmed(ctx)
+	grant, err := s.getGrant(ctx, peer, request)
+	if err == nil {
+		err = s.translateMissingVolume(grant, s.supersedeVolume(ctx, grant))
 	}
-	return lineages, err
+	if errors.Is(err, errStopped) { // That ends the calls, but the restore may yet recover the grant or its volume.
+		err = cmp.Or(restoreErr, err)
+	}
+	return s.Clock.ReadInterval().Latest, err
+}
+
+// supersedeVolume fences the volume of grant in favor of grant.Peer, and returns once that is in the handover records.
+func (s *Service) supersedeVolume(ctx context.Context, grant feed) error {
+	ended := event{ID: getSupersessionID(grant.Lineage), Kind: volumeSuperseded, Feed: grant}
+	newName, err := s.Volumes.Supersede(ctx, grant.Volume, grant.Name, s.Records.putEvent(ended))
+	if err != nil {
+		return err
+	}
+	s.Logger.Warn("a peer has taken over a volume, which is fenced, renamed and on hold", "volume", grant.Name, "name", newName, "peer", grant.Peer)
+	return s.saveEvent(ctx, ended.ID)
 }

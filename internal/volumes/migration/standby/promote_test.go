@@ -59,9 +59,9 @@ func TestPromotionWithARunningSourceFencesItAndLosesNothing(t *testing.T) {
 		f.standby.requireContent(volumeName, 0, last)
 
 		require.NotEqual(t, original.GetLineage(), f.waitUntilSuperseded().GetLineage())
-		lineages, err := f.standby.Records.ListPromotedLineages(f.ctx)
+		lineages, err := f.standby.ListEndedLineages(f.ctx, false)
 		require.NoError(t, err)
-		require.Equal(t, []id.Lineage{original.GetLineage()}, lineages)
+		require.Equal(t, map[id.Lineage]string{original.GetLineage(): f.standby.name}, lineages)
 		f.standby.collectGarbage()
 		f.standby.requireContent(volumeName, first, first)
 		_, err = f.standby.Volumes.Restore(f.ctx, volume.RestoreRequest{Name: volumeName, To: volume.Instant{Time: first}})

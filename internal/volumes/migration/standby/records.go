@@ -17,7 +17,7 @@ import (
 // feed is one cluster's record of a standby: the source's grant, or the standby itself. Every node watches
 // these records. Field names are part of the stored format, here and in the types below.
 type feed struct {
-	// ID authorizes pulls, as that of a move does. The source derives it from the volume and the peer.
+	// ID authorizes pulls, as that of a move does. The source derives it from the volume's lineage and the two clusters.
 	ID         id.Move
 	Name, Peer string
 	// Volume is the source's volume or, in the standby cluster, a random ID that groups the pins.
@@ -29,7 +29,7 @@ type feed struct {
 	// HoldPin has the GC hold of a slow copy in the standby cluster.
 	HoldPin   id.Pin `cbor:",omitempty"`
 	CreatedAt clock.Timestamp
-	// IsPromoted is the only field that changes. That ends a copy in progress, which would delay the fence of the source.
+	// IsPromoted is the only field of a standby that changes. That ends a copy in progress, which would delay the fence of the source.
 	IsPromoted bool `cbor:",omitempty"`
 }
 
@@ -43,6 +43,8 @@ type progress struct {
 	Guards []guard `cbor:",omitempty"`
 	// Failure is zero while the last attempt has succeeded.
 	Failure failure `cbor:",omitzero"`
+	// IsLost means that a restore of the catalog has lost the head, and that no copy has completed since.
+	IsLost bool `cbor:",omitempty"`
 	// Promotion is zero while the standby follows.
 	Promotion promotion `cbor:",omitzero"`
 }
@@ -66,8 +68,8 @@ type Records struct {
 	progress         *catalog.Collection[progress]
 	// watermarks has, at the source, a recent watermark of each grant's standby.
 	watermarks *catalog.Collection[clock.Timestamp]
-	// promotedLineages is never pruned.
-	promotedLineages *catalog.Collection[id.Lineage]
+	// events are stored by ID.
+	events *catalog.Collection[event]
 
 	cachedGrants, cachedStandbys feedCache
 }
@@ -79,8 +81,7 @@ func NewRecords(metadata *catalog.Catalog) *Records {
 		standbys:   catalog.NewCollection[feed](metadata, "standby"),
 		progress:   catalog.NewCollection[progress](metadata, "standby-progress"),
 		watermarks: catalog.NewCollection[clock.Timestamp](metadata, "standby-watermark"),
-
-		promotedLineages: catalog.NewCollection[id.Lineage](metadata, "standby-promotion"),
+		events:     catalog.NewCollection[event](metadata, "standby-event"),
 	}
 }
 

@@ -46,26 +46,46 @@ func (s *Service) Create(ctx context.Context, name, peer string) error {
 	if err != nil {
 		return err
 	}
-	grant := feed{
-		ID: id.Move(xxhash.Sum64String(fmt.Sprintf("standby/%s/%s", source.ID, peer))), Name: name, Peer: peer,
-		Volume: source.ID, Lineage: source.GetLineage(), Pin: id.NewRandom[id.Pin](), CreatedAt: s.readTime(),
-	}
-	stored, err := s.Records.grants.Update(ctx, name, func(stored *feed, exists bool) error {
-		if !exists {
-			*stored = grant
-		} else if stored.ID != grant.ID {
-			return fmt.Errorf("%w: volume %q, or an earlier one of that name, has a standby in cluster %q; run `varve standby delete %[2]s` first",
-				volume.ErrExists, name, stored.Peer)
-		}
-		return nil
-	}, catalog.RequireVolume(source, volume.CheckHasHead))
+	grant := s.newGrant(source, peer)
+	stored := grant
+	_, err = s.Catalog.Transact(ctx, catalog.RequireVolume(source, volume.CheckHasHead), s.Records.addGrant(grant, &stored))
 	if err != nil {
 		return err
 	}
-	if _, err = callPeer[struct{}](ctx, s, peer, peerTimeout, createMethod, grant.newRequest()); err != nil && stored.Value == grant {
+	if err = s.saveEvent(ctx, stored.getEventID()); err == nil {
+		_, err = callPeer[struct{}](ctx, s, peer, peerTimeout, createMethod, grant.newRequest())
+	}
+	if err != nil && stored == grant {
 		return errors.Join(err, s.removeGrant(ctx, grant))
 	}
 	return err
+}
+
+func (s *Service) newGrant(source catalog.Volume, peer string) feed {
+	return feed{
+		ID: deriveFeedID(source.GetLineage(), s.Cluster, peer), Name: source.Name, Peer: peer,
+		Volume: source.ID, Lineage: source.GetLineage(), Pin: id.NewRandom[id.Pin](), CreatedAt: s.readTime(),
+	}
+}
+
+func deriveFeedID(lineage id.Lineage, sourceCluster, standbyCluster string) id.Move {
+	return id.Move(xxhash.Sum64String(fmt.Sprintf("standby/%016x/%s/%s", uint64(lineage), sourceCluster, standbyCluster)))
+}
+
+// addGrant is the transaction step that sets stored to grant, or to the existing grant with its ID.
+func (r *Records) addGrant(grant feed, stored *feed) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		existing, exists, err := r.grants.Read(tx, grant.Name)
+		if *stored = grant; !exists {
+			return cmp.Or(err, r.putFeed(grantCreated, grant)(tx))
+		}
+		if *stored = existing.Value; stored.ID != grant.ID {
+			return fmt.Errorf("%w: volume %q, or an earlier one of that name, has a standby in cluster %q; run `varve standby delete %[2]s` first",
+				volume.ErrExists, grant.Name, stored.Peer)
+		}
+		stored.Volume = grant.Volume // The volume may have left and returned.
+		return r.grants.Write(tx, grant.Name, *stored)
+	}
 }
 
 // StopFeed ends the grant of a volume, if it has one. The standby keeps what it has.
@@ -91,12 +111,20 @@ func (s *Service) ListStandbyClusters(ctx context.Context, name string) (cluster
 }
 
 func (s *Service) removeGrant(ctx context.Context, grant feed) error {
-	r := s.Records
-	err := r.grants.Delete(ctx, grant.Name, requireFeed(r.grants, grant), r.watermarks.DeleteRecord(grant.Name), catalog.DeletePin(grant.Pin))
+	_, err := s.Catalog.Transact(ctx, requireFeed(s.Records.grants, grant), s.Records.deleteGrant(grant))
 	if errors.Is(err, catalog.ErrConflict) {
 		return nil // Another call has removed it.
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.Handovers.CancelEvent(ctx, grant.getEventID())
+}
+
+func (r *Records) deleteGrant(grant feed) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		return errors.Join(r.grants.Remove(tx, grant.Name), r.watermarks.Remove(tx, grant.Name), r.events.Remove(tx, grant.getEventID().String()), catalog.DeletePin(grant.Pin)(tx))
+	}
 }
 
 func (s *Service) getGrant(ctx context.Context, peer string, request feedRequest) (feed, error) {

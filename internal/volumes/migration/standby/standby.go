@@ -10,6 +10,7 @@
 //   - No request of a peer shortens or deletes a standby.
 //   - A promotion needs the source's answer that it has fenced its writer, or the statement that it is stopped.
 //     It starts a new lineage, so the source's later writes are never merged.
+//   - Grants, standbys, promotions and fences are in the handover records before a caller learns of them, so a restored catalog gets them back.
 //   - Any node can follow any standby, also concurrently. Which node does affects only speed.
 package standby
 
@@ -33,6 +34,7 @@ import (
 	"github.com/varve-storage/varve/internal/data/timeindex"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
@@ -66,16 +68,17 @@ const (
 // Config configures a Service.
 type Config struct {
 	// Cluster is the name of this cluster.
-	Cluster string
-	Self    id.Node
-	Catalog *catalog.Catalog
-	Members membership.View
-	Clock   clock.Cluster
-	Index   *timeindex.Store
-	Volumes *volume.Manager
-	Records *Records
-	Link    *link.Link
-	Gateway *gateway.Gateway
+	Cluster   string
+	Self      id.Node
+	Catalog   *catalog.Catalog
+	Members   membership.View
+	Clock     clock.Cluster
+	Index     *timeindex.Store
+	Volumes   *volume.Manager
+	Records   *Records
+	Handovers *handover.Store
+	Link      *link.Link
+	Gateway   *gateway.Gateway
 	// IsPoolNearlyFull stops all copies, so that the remaining space is left to this cluster's volumes.
 	IsPoolNearlyFull func() bool
 	Logger           *slog.Logger
