@@ -64,12 +64,6 @@ func (g *segment) findLocation(sequence id.Sequence) int {
 	return sort.Search(len(g.locations), func(position int) bool { return g.locations[position].end > sequence })
 }
 
-// hasIntactCopy reports whether the batch of other is indexed in a file without damage.
-func (g *segment) hasIntactCopy(other location) bool {
-	position := g.findLocation(other.first)
-	return position < len(g.locations) && g.locations[position].first == other.first && !g.locations[position].file.isDamaged
-}
-
 // selectRun returns the consecutive locations that start with the one containing from. It stops
 // at a gap, at the exclusive sequence end, or once their sizes reach maxBytes. The result aliases g.locations.
 func (g *segment) selectRun(from, end id.Sequence, maxBytes int, getSize func(*location) int) []location {
@@ -119,6 +113,20 @@ func (x *index) insertLocationLocked(target *segment, added location) {
 		return
 	}
 	target.locations = slices.Insert(target.locations, position, added)
+}
+
+// insertLoadedLocationLocked keeps an indexed copy in a file without damage. The loss of the kept copy counts for the starts of both.
+func (x *index) insertLoadedLocationLocked(target *segment, loaded location) {
+	if position := target.findLocation(loaded.first); position < len(target.locations) && target.locations[position].first == loaded.first {
+		indexed := target.locations[position].file
+		start := max(indexed.record.Start, loaded.file.record.Start)
+		if !indexed.isDamaged {
+			indexed.record.Start = start
+			return
+		}
+		loaded.file.record.Start = start
+	}
+	x.insertLocationLocked(target, loaded)
 }
 
 func (x *index) releaseLocationLocked(released location) {

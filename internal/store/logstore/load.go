@@ -239,9 +239,8 @@ func (l *loader) loadFile(file *logFile, read func(size int) (fileContent, error
 	}
 	for index, found := range entries {
 		target := l.index.ensureSegmentLocked(found.volume, found.segment)
-		if target.isUsed = true; !target.hasIntactCopy(locations[index]) {
-			l.index.insertLocationLocked(target, locations[index])
-		}
+		target.isUsed = true
+		l.index.insertLoadedLocationLocked(target, locations[index])
 	}
 	if file.isDamaged {
 		notify.Send(l.wakeReplacer)

@@ -253,3 +253,19 @@ func TestCopyAfterTheEndOfAFileDoesNotReplaceTheAcknowledgedOne(t *testing.T) {
 		require.Equal(t, intactState, openStore(t, image, firstBoot+2).sealAndVerify(testSegment))
 	})
 }
+
+// A start keeps one of two copies of a batch, and frees the other.
+func TestLossOfTheKeptCopyCountsForTheBootOfTheFreedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := createUsedDisk(t)
+		failing, _ := failReads(disk, firstFilePath)
+		store := openStore(t, failing, firstBoot+1)
+		require.NoError(t, store.CopyBatches(t.Context(), testVolume, testSegment, []Batch{newBatch(1, 100), newBatch(2, 100)}))
+		require.NoError(t, store.Close())
+		store = openStore(t, disk, firstBoot+2)
+		time.Sleep(replacementTimeout)
+		require.NoError(t, store.Close())
+		require.NoError(t, disk.Remove(store.index.segments[testSegment].locations[0].file.path))
+		require.Equal(t, IntegrityLost, openStore(t, disk, firstBoot+3).getIntegrity(firstBoot+1))
+	})
+}

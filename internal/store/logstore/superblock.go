@@ -66,7 +66,7 @@ type fileRecord struct {
 	// Key is random, and binds the checksums of the sectors to this file.
 	Key        uint32
 	Generation generation
-	// Start wrote Generation. The file may hold relocated records of earlier starts too.
+	// Start is the last one that has acknowledged a record in the file, or another copy of it.
 	Start     startNumber
 	PageCount uint32
 	End       uint32

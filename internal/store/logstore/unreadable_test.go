@@ -150,3 +150,53 @@ func TestBadSectorAfterTheEndIsNoLoss(t *testing.T) {
 		store.requireRunAfterRestart(Run{1, 3, 3})
 	})
 }
+
+func TestStartLoadsTheBatchesAroundDamage(t *testing.T) {
+	// Page 1 has the entry of OpenSegment, and page n+1 has sequence n.
+	for page, expected := range map[int]SealState{
+		0: {Runs: []Run{{1, 5, 5}}, Integrity: IntegrityUnknown},
+		1: {Runs: []Run{{1, 5, 5}}},
+		2: {Runs: []Run{{2, 5, 5}}},
+		4: {Runs: []Run{{1, 3, 3}, {4, 5, 5}}},
+		5: {Runs: []Run{{1, 4, 4}}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := vfs.NewCrashableMem()
+			openStore(t, disk, firstBoot, testSegment).appendRange(testSegment, 1, 5, 100)
+			synctest.Wait()
+			zeroed := disk.CrashClone(vfs.CrashCloneCfg{})
+			overwriteFile(t, zeroed, firstFilePath, page*pageSize, make([]byte, pageSize))
+			require.Equal(t, expected, openStore(t, zeroed, firstBoot+1).sealAndVerify(testSegment), "page %d is zeroed", page)
+			unreadable, _ := addBadSector(disk.CrashClone(vfs.CrashCloneCfg{}), readFile(t, disk, firstFilePath)[page*pageSize:][:sectorSize])
+			require.Equal(t, expected, openStore(t, unreadable, firstBoot+1).sealAndVerify(testSegment), "page %d is unreadable", page)
+		})
+	}
+}
+
+func TestFileThatIsDestroyedWhileUnreadableRemainsALoss(t *testing.T) {
+	for name, injectFault := range fileFaults {
+		synctest.Test(t, func(t *testing.T) {
+			disk := createUsedDisk(t)
+			failing, _ := failReads(disk, firstFilePath)
+			require.NoError(t, openStore(t, failing, firstBoot+1).Close())
+			injectFault(t, disk, firstFilePath)
+			for index := range id.Boot(2) {
+				store := openStore(t, disk, firstBoot+2+index)
+				time.Sleep(replacementTimeout)
+				require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity, name)
+				require.NoError(t, store.Close())
+			}
+		})
+	}
+}
+
+func TestReadErrorThatIsNoMediaErrorFailsTheStartAndLosesNothing(t *testing.T) {
+	for _, cause := range []error{unix.ENOMEM, unix.EACCES} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := createUsedDisk(t)
+			_, err := Open(Config{FS: faultyFS{FS: disk, checkRead: func([]byte) error { return cause }}, Directory: testDirectory, Boot: firstBoot + 1})
+			require.ErrorIs(t, err, cause)
+			require.Equal(t, intactState, openStore(t, disk, firstBoot+2).sealAndVerify(testSegment))
+		})
+	}
+}
