@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +43,11 @@ func runWithConfig(t *testing.T, config writelogtest.Config, test func(*testing.
 
 func runWithNodes(t *testing.T, nodeCount int, test func(*testing.T, *fixture)) {
 	runWithConfig(t, writelogtest.Config{NodeCount: nodeCount}, test)
+}
+
+// runWithoutRestarts is for a test with thousands of commits. A crashable disk copies the whole file at each sync.
+func runWithoutRestarts(t *testing.T, nodeCount int, test func(*testing.T, *fixture)) {
+	runWithConfig(t, writelogtest.Config{NodeCount: nodeCount, WrapDisk: func(id.Node, vfs.FS) vfs.FS { return vfs.NewMem() }}, test)
 }
 
 func (f *fixture) waitUntil(description string, condition func() bool) {

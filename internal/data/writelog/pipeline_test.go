@@ -139,7 +139,7 @@ func TestDeepQueueMovesToTheFastestMembers(t *testing.T) {
 
 // The start of each step looks like a pause of two members, and may use the hedge budget.
 func TestUniformSlownessAddsNeitherCopiesNorSegments(t *testing.T) {
-	runWithNodes(t, 8, func(t *testing.T, f *fixture) {
+	runWithoutRestarts(t, 8, func(t *testing.T, f *fixture) {
 		const stepLength = 500
 		writers := f.openWriters(3)
 		for _, roundTrip := range []time.Duration{2 * time.Millisecond, 50 * time.Millisecond, 400 * time.Millisecond, 1500 * time.Millisecond} {
@@ -173,7 +173,7 @@ func TestTwoMembersThatStopAtPeakCostOneHedge(t *testing.T) {
 		"killed": func(f *fixture, node id.Node) { f.CrashNode(node) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithNodes(t, 5, func(t *testing.T, f *fixture) {
+			runWithoutRestarts(t, 5, func(t *testing.T, f *fixture) {
 				writers := f.openWriters(10)
 				f.setRoundTrip(2 * time.Millisecond)
 				runCommits(writers, 200, 500*time.Microsecond)
@@ -228,7 +228,7 @@ func TestFourthCopyIsSentOnlyAtLightLoadWithJitter(t *testing.T) {
 		jitter, interval time.Duration
 		expectedCopies   float64
 	}{{0, 10 * time.Millisecond, 3}, {2 * time.Millisecond, 10 * time.Millisecond, 4}, {2 * time.Millisecond, 0, 3}} {
-		runWithNodes(t, 5, func(t *testing.T, f *fixture) {
+		runWithoutRestarts(t, 5, func(t *testing.T, f *fixture) {
 			writers, random := f.openWriters(1), rand.New(rand.NewPCG(1, 1))
 			runWithJitter := func(count int, interval time.Duration) {
 				for range count {

@@ -178,7 +178,7 @@ func (a *allocator) fillFile(file *logFile) error {
 	storeErr := a.storeSuperblock(false)
 	var err error
 	if storeErr == nil {
-		err = file.writeFiller(file.validEnd, file.size, fillChunkSize, runUnpaced)
+		err = file.writeFiller(file.validEnd, file.size, fillChunkSize, file.writeChunk)
 	}
 	if err != nil {
 		a.config.Logger.Error("cannot recycle log file", "file", file.path, "error", err)
@@ -191,8 +191,6 @@ func (a *allocator) fillFile(file *logFile) error {
 	}
 	return storeErr
 }
-
-func runUnpaced(write func() error) error { return write() }
 
 // addFile creates a file of size bytes. A crash can leave it unlisted, which the next start tolerates.
 func (a *allocator) addFile(fileBytes, size int64, isUnwritten bool) error {
@@ -212,7 +210,7 @@ func (a *allocator) addFile(fileBytes, size int64, isUnwritten bool) error {
 	if isUnwritten && a.config.allocateSpace(file.handle, size) == nil {
 		file.validEnd = firstGroupPage * pageSize
 	}
-	err := file.writeFiller(0, file.validEnd, fillChunkSize, runUnpaced)
+	err := file.writeFiller(0, file.validEnd, fillChunkSize, file.appendChunk)
 	if err == nil {
 		err = a.directory.syncNames()
 	}

@@ -151,6 +151,15 @@ func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
+func (f faultyFile) Write(data []byte) (int, error) {
+	if check := f.fileSystem.checkGrowth; check != nil {
+		if err := check(); err != nil {
+			return 0, err
+		}
+	}
+	return f.File.Write(data)
+}
+
 // addBadSector returns a file system that fails each read that includes content while isFailing is set, as it is at first.
 func addBadSector(disk vfs.FS, content []byte) (_ vfs.FS, isFailing *atomic.Bool) {
 	isFailing = new(atomic.Bool)

@@ -161,7 +161,9 @@ func (m *maintainer) overwriteFile(ctx context.Context, file *logFile) error {
 	}
 	err := m.storeSuperblock(false)
 	if err == nil {
-		err = file.writeFiller(0, file.dirtyEnd, backgroundChunkSize, func(write func() error) error { return m.runPaced(ctx, write) })
+		err = file.writeFiller(0, file.dirtyEnd, backgroundChunkSize, func(chunk []byte, offset int) error {
+			return m.runPaced(ctx, func() error { return file.writeChunk(chunk, offset) })
+		})
 		if err != nil && m.checkRunning(ctx) == nil {
 			m.config.Logger.Error("cannot erase log file", "file", file.path, "error", err)
 			return m.deleteFile(file)

@@ -109,16 +109,27 @@ func (f *logFile) startSyncedWrite(data []byte, offset int, done func(error)) {
 	}()
 }
 
-// writeFiller syncs filler to [start, end). It passes each write of up to chunkSize bytes to run.
-func (f *logFile) writeFiller(start, end, chunkSize int, run func(write func() error) error) error {
+// writeFiller syncs filler to [start, end). It passes each chunk of up to chunkSize bytes to write.
+func (f *logFile) writeFiller(start, end, chunkSize int, write func(chunk []byte, offset int) error) error {
 	buffer := fileio.GetDirectBuffer(chunkSize)
 	defer buffer.Release()
 	for offset := start; offset < end; offset += chunkSize {
 		chunk := buffer.Bytes[:min(chunkSize, end-offset)]
 		encodeFiller(chunk, offset, f.record.Key)
-		if err := run(func() error { _, err := f.handle.WriteAt(chunk, int64(offset)); return err }); err != nil {
+		if err := write(chunk, offset); err != nil {
 			return err
 		}
 	}
 	return f.handle.SyncData()
+}
+
+func (f *logFile) writeChunk(chunk []byte, offset int) error {
+	_, err := f.handle.WriteAt(chunk, int64(offset))
+	return err
+}
+
+// appendChunk is writeChunk for the consecutive chunks of a new file. WriteAt extends a vfs.MemFS file byte by byte, which dominated the race tests.
+func (f *logFile) appendChunk(chunk []byte, _ int) error {
+	_, err := f.handle.Write(chunk)
+	return err
 }

@@ -31,8 +31,8 @@ func NewFS(t testing.TB) *FS {
 	return &FS{FS: vfs.Default, Directory: t.TempDir()}
 }
 
-// SetHook makes hook select the descriptor of each asynchronous write to a file whose last WriteAt was
-// beyond offset 0. That excludes the preparation of a log file, which ends with its header. hook may block.
+// SetHook makes hook select the descriptor of each asynchronous write to a file that has been written
+// before. That excludes the opening of a new log file. hook may block.
 func (f *FS) SetHook(hook func(descriptor uintptr) uintptr) { f.hook.Store(&hook) }
 
 // OpenReadWrite implements vfs.FS.
@@ -50,9 +50,9 @@ type hookedFile struct {
 	isHooked   atomic.Bool
 }
 
-func (f *hookedFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.isHooked.Store(offset > 0)
-	return f.File.WriteAt(data, offset)
+func (f *hookedFile) Write(data []byte) (int, error) {
+	f.isHooked.Store(true)
+	return f.File.Write(data)
 }
 
 func (f *hookedFile) Fd() uintptr {
