@@ -11,6 +11,8 @@ const (
 	levelCount = 6
 	// baseLevel holds no zero extents: a block that no level maps reads as zeros.
 	baseLevel = levelCount - 1
+	// maxRangeLength is maxRangeIntervals of the default geometry.
+	maxRangeLength = 1 << 17
 	// rangesMarker is no valid size. It starts a checkpoint that has ranges.
 	rangesMarker = math.MaxUint64
 )
@@ -57,7 +59,7 @@ func (d *decoder) readCheckpoint() checkpoint {
 	if c.sizeBytes == rangesMarker {
 		for range d.readBounded("range count", maxRangeCount) {
 			start := d.readBounded("range start", math.MaxInt64)
-			c.ranges = append(c.ranges, recordRange{start: start, end: start + d.readBounded("range length", math.MaxUint32), root: d.readHash()})
+			c.ranges = append(c.ranges, recordRange{start: start, end: start + d.readBounded("range length", maxRangeLength), root: d.readHash()})
 		}
 		c.sizeBytes = d.readBounded("size", rangesMarker-1)
 	}

@@ -76,6 +76,10 @@ func TestForgedRootsAreNoExtensionsOrInvalid(t *testing.T) {
 	appendRecord := func(root *rootPage, added record) {
 		root.timeline.records = append(slices.Clip(root.timeline.records), added)
 	}
+	var longReplay []record
+	for index := range block.Index(2*maxReplayIntervals*smallGeometry.checkpointInterval + 2) {
+		longReplay = append(longReplay, record{kind: recordZero, time: f.now - 1, extent: extent{span: span{index, index + 1}}})
+	}
 	for name, forgery := range map[string]struct {
 		expected error
 		edit     func(*rootPage, editor)
@@ -117,6 +121,13 @@ func TestForgedRootsAreNoExtensionsOrInvalid(t *testing.T) {
 			}
 			root.timeline.children = append(slices.Clip(root.timeline.children), repeated)
 		}},
+		"long replay before a checkpoint": {ErrCorruptPage, func(root *rootPage, e editor) {
+			root.timeline = e.appendTimeline(f.ctx, root.timeline, append(longReplay, record{kind: recordCheckpoint, time: f.now, checkpoint: &root.live}), 0)
+		}},
+		"long replay at the end": {ErrCorruptPage, func(root *rootPage, e editor) { root.timeline = e.appendTimeline(f.ctx, root.timeline, longReplay, 0) }},
+		"long range": {ErrCorruptPage, func(root *rootPage, _ editor) {
+			root.live.ranges = []recordRange{{root: base, end: maxRangeLength + 1}}
+		}},
 		"malformed leaf of a later checkpoint": {ErrCorruptPage, func(root *rootPage, e editor) {
 			leaf := runRef{span: span{0, 1}, hash: e.writer.writePage(f.ctx, appendHeader(nil, pageKindRun)), extentCount: 1}
 			appendRecord(root, record{kind: recordCheckpoint, time: f.now, checkpoint: &checkpoint{levels: [levelCount]runRef{leaf}}})
@@ -129,6 +140,14 @@ func TestForgedRootsAreNoExtensionsOrInvalid(t *testing.T) {
 		}
 		require.ErrorIs(t, err, forgery.expected, name)
 	}
+
+	unvalidated, err := f.store.Open(f.ctx, f.blocks, f.forgeRoot(func(root *rootPage, e editor) {
+		root.timeline = e.appendTimeline(f.ctx, root.timeline, append(longReplay, record{kind: recordCheckpoint, time: f.now, checkpoint: &root.live}), 0)
+		root.tailCount = 0
+	}))
+	require.NoError(t, err)
+	_, err = unvalidated.GetViewAt(f.ctx, f.now-1)
+	require.ErrorContains(t, err, "needs a replay of")
 }
 
 func TestFollowingARootReadsFewPagesBetweenTrims(t *testing.T) {

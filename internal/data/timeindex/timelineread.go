@@ -143,6 +143,7 @@ func (r pageReader) replayTimeline(ctx context.Context, root *rootPage, base *ch
 	}
 	view.hasHeldData, view.ownRange = root.hasHeldData, recordRange{start: start, end: start}
 	var writes []extent
+	pages := r
 	err = r.traverseTimeline(ctx, root.timeline, timelineVisitor{
 		selectSubtree: func(ref *timelineRef, position uint64) bool {
 			return position+ref.recordCount > start && ref.firstTime <= instant
@@ -152,6 +153,8 @@ func (r pageReader) replayTimeline(ctx context.Context, root *rootPage, base *ch
 			case position < start || r.time > instant:
 			case r.isEntry():
 				writes, view.ownRange.end = append(writes, r.extent), position+1
+				// Validation reads no subtree twice, so it misses records that a forged root puts before an old checkpoint.
+				return pages.checkReplayLength(uint64(len(writes)) / 2)
 			case r.kind == recordResize:
 				view.sizeBytes = r.checkpoint.sizeBytes
 			}

@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
 )
 
 const (
-	// maxReplayCount bounds the memory that a reader of a validated root needs. It is 64 checkpoint intervals.
-	maxReplayCount = 1 << 22
+	// maxReplayIntervals bounds the records, in checkpoint intervals, that any state of a validated root replays. A writer needs one.
+	maxReplayIntervals = 32
 	// maxRepeatedCount bounds the records that a root adds by repeating subtrees. Only equal events can make equal pages.
 	maxRepeatedCount = 1 << 16
 )
@@ -31,8 +32,8 @@ func (w *Walker) ValidateSince(ctx context.Context, base, root block.Hash, end c
 	if err := w.validateRoot(ctx, page); err != nil {
 		return err
 	}
-	w.isValidating = true
-	defer func() { w.isValidating, w.unreadLeaves = false, nil }()
+	w.validatedRoot = page
+	defer func() { w.validatedRoot, w.unreadLeaves = nil, nil }()
 	if err := w.WalkSince(ctx, base, root); err != nil {
 		return err
 	}
@@ -57,24 +58,37 @@ func (r pageReader) validateRoot(ctx context.Context, root *rootPage) error {
 	if total := root.timeline.summarize().recordCount; root.tailCount > total {
 		return fmt.Errorf("%w: a root has a tail of %d records, and %d records in all", ErrCorruptPage, root.tailCount, total)
 	}
-	base, start, startErr := r.findReplayStart(ctx, root, root.earliestTime)
-	end, _, endErr := r.countRecordsThrough(ctx, root.timeline, root.earliestTime)
-	if err := cmp.Or(startErr, endErr); err != nil {
-		return err
-	}
-	return cmp.Or(checkReplayLength(base, end-start), checkReplayLength(&root.live, root.tailCount))
+	return cmp.Or(r.checkReplayLength(root.tailCount), r.validateReplay(ctx, root, root.earliestTime), r.validateReplay(ctx, root, math.MaxInt64))
 }
 
-func checkReplayLength(base *checkpoint, recordCount uint64) error {
-	if recordCount += countRangeRecords(base.ranges); recordCount > maxReplayCount {
-		return fmt.Errorf("%w: a state needs a replay of %d records, the limit is %d", ErrCorruptPage, recordCount, maxReplayCount)
+// validateReplay bounds the memory that a reader of instant needs.
+func (r pageReader) validateReplay(ctx context.Context, root *rootPage, instant clock.Timestamp) error {
+	if r.checkReplayLength(root.timeline.summarize().recordCount) == nil {
+		return nil
+	}
+	_, start, startErr := r.findReplayStart(ctx, root, instant)
+	end, _, endErr := r.countRecordsThrough(ctx, root.timeline, instant)
+	return cmp.Or(startErr, endErr, r.checkReplayLength(end-start))
+}
+
+func (r pageReader) checkReplayLength(recordCount uint64) error {
+	if limit := maxReplayIntervals * r.store.geometry.checkpointInterval; recordCount > limit {
+		return fmt.Errorf("%w: a state needs a replay of %d records, the limit is %d", ErrCorruptPage, recordCount, limit)
 	}
 	return nil
 }
 
+// validateCheckpoint checks the longest replay that a new checkpoint ends.
+func (w *Walker) validateCheckpoint(ctx context.Context, r *record) error {
+	if w.validatedRoot == nil {
+		return nil
+	}
+	return w.validateReplay(ctx, w.validatedRoot, r.time-1)
+}
+
 // validateLeaf reads the leaves of runs in batches, because each read may be a round trip to another cluster.
 func (w *Walker) validateLeaf(ctx context.Context, ref runRef) error {
-	if !w.isValidating {
+	if w.validatedRoot == nil {
 		return nil
 	}
 	if w.unreadLeaves = append(w.unreadLeaves, ref); len(w.unreadLeaves) < w.store.geometry.windowLeafCount {

@@ -33,8 +33,8 @@ type Walker struct {
 	// visitedSubtrees are timeline pages whose records were all visited with their data. The roots of one volume share most.
 	// A forged reference that repeats only the hash is not among them.
 	visitedSubtrees map[timelineRef]struct{}
-	// isValidating is set during ValidateSince, which has yet to read unreadLeaves.
-	isValidating       bool
+	// validatedRoot is set during ValidateSince, which has yet to read unreadLeaves.
+	validatedRoot      *rootPage
 	unreadLeaves       []runRef
 	visitedRecordCount uint64
 	// base is set during WalkSince, until its levels are adopted.
@@ -152,6 +152,9 @@ func (w *Walker) walkTimeline(ctx context.Context, timeline timelineNode, start 
 func (w *Walker) walkRecord(ctx context.Context, r *record, includesData bool) error {
 	w.visitedRecordCount++
 	if r.isCheckpoint() {
+		if err := w.validateCheckpoint(ctx, r); err != nil {
+			return err
+		}
 		w.adoptBaseLevels(r.time)
 		if err := w.walkCheckpoint(ctx, r.checkpoint); err != nil {
 			return err
@@ -196,7 +199,7 @@ func (w *Walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {
 		w.visitPage(records.root)
 		visitSubtree := func(ref *timelineRef) bool {
 			w.visitPage(ref.hash)
-			return ref.height > 0 || w.isValidating
+			return ref.height > 0 || w.validatedRoot != nil
 		}
 		if err := w.traverseRange(ctx, records, visitSubtree, func(*record) {}); err != nil {
 			return err
