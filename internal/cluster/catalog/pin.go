@@ -46,6 +46,8 @@ type Pin struct {
 	BackupTime clock.Timestamp `cbor:",omitempty"`
 	// Move is the outgoing move that holds a PinMove. Earlier releases leave it zero.
 	Move id.Move `cbor:",omitempty"`
+	// Feed is the ID under which the source of a PinStandby serves its blocks.
+	Feed id.Move `cbor:",omitempty"`
 	// GCHold retains the blocks of a root that is not complete yet. It needs cluster version 3.
 	GCHold *GCHold `cbor:",omitempty"`
 }

@@ -32,9 +32,9 @@ func (c *rootChecker) classifyRemoteBlocks(ctx context.Context, hashes []block.H
 	})
 	for _, index := range missing {
 		switch {
-		case err != nil:
+		case err != nil && !c.options.isStandby: // The source of a standby may be gone for good.
 			failures[index] = err
-		case slices.Contains(absent, hashes[index]):
+		case err != nil || slices.Contains(absent, hashes[index]):
 			local = append(local, index)
 		default:
 			failures[index] = errRemoteBlock

@@ -160,7 +160,7 @@ func (c *rootChecker) repairBlocks(ctx context.Context, hashes []block.Hash, cop
 	blocks := make([]block.Block, len(hashes))
 	deliver := func(index int, content []byte) { blocks[index] = block.New(content) }
 	failures := c.readBlocks(ctx, hashes, deliver)
-	if c.options.PullsData {
+	if c.options.PullsData || c.options.isStandby {
 		c.pullRemoteBlocks(ctx, hashes, failures, deliver)
 	}
 	var readable []block.Block

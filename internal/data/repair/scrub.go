@@ -159,6 +159,12 @@ func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
 		return err
 	}
 	groups, references := groupIntoSeries(listRootReferences(roots))
+	// Clones, promoted volumes and backups share the blocks that the walk of a standby pulls again.
+	standbys := slices.DeleteFunc(slices.Clone(references), func(root rootReference) bool { return !root.hasFeed() })
+	if err := c.scrubEachRoot(ctx, standbys, concurrency); err != nil {
+		return err
+	}
+	references = slices.DeleteFunc(references, rootReference.hasFeed)
 	isIntact := make([]bool, len(groups))
 	err = runConcurrently(ctx, len(groups), concurrency, func(ctx context.Context, index int) (err error) {
 		isIntact[index], err = c.scrubSeries(ctx, uint64(index), groups[index])
@@ -172,6 +178,10 @@ func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
 			references = append(references, snapshots...)
 		}
 	}
+	return c.scrubEachRoot(ctx, references, concurrency)
+}
+
+func (c *clusterScrub) scrubEachRoot(ctx context.Context, references []rootReference, concurrency int) error {
 	return runConcurrently(ctx, len(references), concurrency, func(ctx context.Context, index int) error {
 		return c.scrubRoot(ctx, uint64(index), references[index])
 	})

@@ -27,6 +27,8 @@ type rootReference struct {
 	walkOptions
 }
 
+func (r rootReference) hasFeed() bool { return r.Pin != nil && r.Pin.Feed != 0 }
+
 // walkOptions selects how a walk uses the sources of moves. Index pages are always pulled.
 type walkOptions struct {
 	// PullsData makes the walk store the remote blocks. Hydration does not return to a block that it
@@ -36,6 +38,8 @@ type walkOptions struct {
 	SourceTimeout time.Duration `cbor:",omitempty"`
 	// SkipsSources makes every call to a source fail at once.
 	SkipsSources bool `cbor:",omitempty"`
+	// isStandby means that the root was complete in this cluster, so that its source only replaces lost blocks.
+	isStandby bool
 }
 
 type rootScrubResult struct {
@@ -86,6 +90,9 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 	}
 	if err != nil {
 		return rootScrubResult{}, err
+	}
+	if root.isStandby = root.hasFeed(); root.isStandby {
+		pin.Imports = []id.Move{root.Pin.Feed}
 	}
 	result := s.checkRoots(ctx, []block.Hash{pin.Root}, pin.Imports, root.walkOptions)
 	if _, err = s.config.Catalog.GetPin(ctx, pinID); errors.Is(err, catalog.ErrNotFound) {

@@ -46,7 +46,7 @@ func (f *fixture) scrubCluster() ScrubReport {
 	require.NoError(f.t, err)
 	pins, err := f.Catalog.ListPins(f.ctx)
 	require.NoError(f.t, err)
-	require.Empty(f.t, pins)
+	require.Empty(f.t, slices.DeleteFunc(pins, func(pin catalog.Pin) bool { return pin.Purpose == catalog.PinStandby }))
 	return report
 }
 
@@ -161,6 +161,25 @@ func TestScrubReportsLostLocalBlockOfRootWithImports(t *testing.T) {
 	report = f.scrubCluster()
 	require.EqualValues(t, 1, report.LostBlockCount)
 	require.Zero(t, report.UnavailableBlockCount+report.RemoteBlockCount)
+}
+
+func TestScrubPullsLostBlocksOfAStandbyAgain(t *testing.T) {
+	f := newFixture(t, pooltest.ClusterOptions{})
+	clone, blocks := f.createVolume()
+	_, err := f.Catalog.CreatePin(f.ctx, catalog.Pin{Root: clone.Root, Volume: 1, Purpose: catalog.PinStandby, Feed: 7})
+	require.NoError(t, err)
+	f.copyToSource(blocks[0].Hash)
+	f.deleteAllCopies(blocks[0].Hash)
+	f.isLinkDown.Store(true)
+	require.EqualValues(t, 1, f.scrubCluster().LostBlockCount)
+
+	f.isLinkDown.Store(false)
+	f.copyToSource(clone.Root)
+	f.deleteAllCopies(clone.Root)
+	report := f.scrubCluster()
+	require.Empty(t, report.Problems)
+	require.Zero(t, report.LostBlockCount+report.RemoteBlockCount)
+	f.requireThreeCopies(append(blocks, block.Block{Hash: clone.Root}))
 }
 
 func TestScrubWaitsOncePerVolumeForUnreachableSource(t *testing.T) {

@@ -2,6 +2,7 @@ package move_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -157,4 +158,22 @@ func TestPromotionFencesARunningSourceForGood(t *testing.T) {
 	returned := f.a.AttachVolume(t, "data")
 	workload.RequirePrefix(t, returned, time.Now())
 	returned.RequireContent(t, harness.WorkloadSize, content)
+}
+
+func TestStandbyPullsAgainWhatItsClusterHasLost(t *testing.T) {
+	f := startFixture(t, "--clusters", "a,b")
+	_, content := createFilledVolume(t, f.a, "data", 4*mebibyte)
+	f.a.Run(t, "standby", "create", "data", "--to", "b", "--wait")
+	names := []string{"b-2", "b-3", "b-4"}
+	f.a.KillNodes(t, names...)
+	for _, name := range names {
+		poolDirectory := filepath.Join(f.a.GetNode(t, name).DataDirectory, "pool")
+		require.DirExists(t, poolDirectory)
+		require.NoError(t, os.RemoveAll(poolDirectory))
+		f.a.StartNode(t, name)
+	}
+	harness.WaitUntil(t, "a scrub finds no lost block", func() bool { return f.b.Execute(t, "cluster", "scrub").ExitStatus == 0 })
+	f.destroyCluster(t, "a")
+	f.b.Run(t, "standby", "clone", "data", "drill")
+	f.b.AttachVolume(t, "drill").RequireContent(t, 0, content)
 }

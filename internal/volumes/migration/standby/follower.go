@@ -107,6 +107,19 @@ func (f *follower) advanceHead(ctx context.Context, current catalog.Record[progr
 	if err != nil {
 		return err
 	}
+	steps, err := f.storeHead(ctx, current, head)
+	if err == nil {
+		_, err = f.Catalog.Transact(ctx, steps...)
+	}
+	return err
+}
+
+// storeHead validates head and pulls what it adds. It returns the steps of the transaction that makes it the standby's head.
+func (f *follower) storeHead(ctx context.Context, current catalog.Record[progress], head volume.Head) ([]catalog.Option, error) {
+	previous := current.Value.Head
+	if err := f.checkHead(previous, head); err != nil {
+		return nil, err
+	}
 	t := f.startTransfer(ctx, previous.Root.IsZero())
 	defer t.close()
 	next, steps, err := f.planProgress(t.ctx, t.reader, current.Value, head)
@@ -116,11 +129,9 @@ func (f *follower) advanceHead(ctx context.Context, current catalog.Record[progr
 		steps = append(steps, requireStored, catalog.SetPin(f.newPin(f.standby.Pin, head)))
 	}
 	if err != nil {
-		return cmp.Or(context.Cause(t.ctx), err)
+		return nil, cmp.Or(context.Cause(t.ctx), err)
 	}
-	steps = append(steps, requireFeed(f.Records.standbys, f.standby), f.Records.replaceProgress(current, next), catalog.DeletePin(f.standby.HoldPin))
-	_, err = f.Catalog.Transact(ctx, steps...)
-	return err
+	return append(steps, requireFeed(f.Records.standbys, f.standby), f.Records.replaceProgress(current, next), catalog.DeletePin(f.standby.HoldPin)), nil
 }
 
 func (f *follower) requestHead(ctx context.Context, previous volume.Head) (volume.Head, error) {
@@ -134,13 +145,17 @@ func (f *follower) requestHead(ctx context.Context, previous volume.Head) (volum
 		return head, fmt.Errorf("request to cluster %q: %s", f.standby.Peer, err.Error())
 	}
 	f.mayHavePin = request.NeedsPin
+	return head, nil
+}
+
+func (f *follower) checkHead(previous, head volume.Head) error {
 	if err := head.Validate(); err != nil {
-		return head, fmt.Errorf("%w: %s", errInvalidHead, err.Error())
+		return fmt.Errorf("%w: %s", errInvalidHead, err.Error())
 	}
 	if limit := f.Clock.ReadInterval().Latest.Add(maxClockSkew); head.Watermark > limit || head.Watermark < previous.Watermark {
-		return head, fmt.Errorf("the time of cluster %q is %s, expected %s to %s; check the clocks of both clusters' voters", f.standby.Peer, head.Watermark, previous.Watermark, limit)
+		return fmt.Errorf("the time of cluster %q is %s, expected %s to %s; check the clocks of both clusters' voters", f.standby.Peer, head.Watermark, previous.Watermark, limit)
 	}
-	return head, nil
+	return nil
 }
 
 // handleFailure releases a GC hold that only keeps garbage, and records cause for the status.

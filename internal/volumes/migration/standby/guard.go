@@ -62,7 +62,7 @@ func (f *follower) planProgress(ctx context.Context, reader timeindex.Reader, cu
 }
 
 func (f *follower) newPin(pinID id.Pin, head volume.Head) catalog.Pin {
-	return catalog.Pin{ID: pinID, Root: head.Root, Volume: f.standby.Volume, Purpose: catalog.PinStandby}
+	return catalog.Pin{ID: pinID, Root: head.Root, Volume: f.standby.Volume, Purpose: catalog.PinStandby, Feed: f.standby.ID}
 }
 
 // checkExtension returns timeindex.ErrNotExtension if head refuses or changes an instant from protectedFrom on that
