@@ -199,17 +199,17 @@ func TestAutomaticCyclesCollectGarbage(t *testing.T) {
 	f := newFixture(t)
 	blocks := f.generateBlocks(20)
 	f.createVolume(blocks)
-	coordinator := f.getCollector(f.Members.GetSnapshot().SelectOwner(coordinatorKey)).coordinator
-	config := *coordinator.config
+	running := f.getCollector(f.Members.GetSnapshot().SelectOwner(coordinatorKey)).coordinator
+	config := *running.config
 	config.Interval = 10 * time.Millisecond
-	coordinator.config = &config
-	f.GetNode(config.Self).RunComponent(func(ctx context.Context) error { coordinator.runAutomaticCycles(ctx); return nil })
+	running.config = &config
+	f.GetNode(config.Self).RunComponent(func(ctx context.Context) error { running.runAutomaticCycles(ctx); return nil })
 
 	require.Eventually(t, func() bool {
 		report, err := GetLastReport(f.ctx, f.Catalog)
 		return err == nil && report.Live.BlockCount > 0 && time.Since(report.EndTime.Time()) > config.Interval+idleRatio*report.Duration
 	}, testTimeout, pollInterval)
-	isDue, err := coordinator.isCycleDue(f.ctx)
+	isDue, err := (&coordinator{config: &config}).isCycleDue(f.ctx) // The running one owns its schedule.
 	require.NoError(t, err)
 	require.False(t, isDue, "an unchanged cluster needs no cycle")
 	require.NoError(t, f.checkCopies(blocks))
