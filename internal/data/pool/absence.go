@@ -27,13 +27,18 @@ type UnknownError struct {
 	Hash block.Hash
 	// SilentHolders have not answered, and IncompleteHolders have a missing or unreadable disk.
 	SilentHolders, IncompleteHolders []id.Node
-	// UnlistedNodes is the result of the function given to Client.SetUnlistedSource.
+	// UnlistedNodes are those of the UnlistedSource that are down.
 	UnlistedNodes []id.Node
 	// cause is only text, since the timeout of a round is not the caller's.
 	cause string
 }
 
 func (e *UnknownError) Error() string {
+	return fmt.Sprintf("get block %s: %s", e.Hash, e.DescribeWaits())
+}
+
+// DescribeWaits names what may have the block, with the remedies.
+func (e *UnknownError) DescribeWaits() string {
 	var waits []string
 	if len(e.SilentHolders) > 0 {
 		waits = append(waits, fmt.Sprintf("waiting for nodes %v: %s", e.SilentHolders, e.cause))
@@ -45,13 +50,23 @@ func (e *UnknownError) Error() string {
 	if len(e.UnlistedNodes) > 0 {
 		waits = append(waits, fmt.Sprintf("nodes %v may have the last copy: start them, or declare them destroyed", e.UnlistedNodes))
 	}
-	return fmt.Sprintf("get block %s: %s", e.Hash, strings.Join(waits, "; "))
+	return strings.Join(waits, "; ")
 }
 
 func (e *UnknownError) countHolders() int { return len(e.SilentHolders) + len(e.IncompleteHolders) }
 
-// SetUnlistedSource sets the function that returns the nodes outside the table that may have the last copy of a block.
-func (c *Client) SetUnlistedSource(list func() []id.Node) { c.listUnlisted.Store(&list) }
+// UnlistedSource returns the nodes outside table that may have the last copy of a block. A search asks those that are up.
+type UnlistedSource func(table *placement.Table) (up, down []id.Node)
+
+// SetUnlistedSource sets the function that searches call.
+func (c *Client) SetUnlistedSource(list UnlistedSource) { c.listUnlisted.Store(&list) }
+
+func (c *Client) listUnlistedNodes(table *placement.Table) (up, down []id.Node) {
+	if list := c.listUnlisted.Load(); list != nil {
+		return (*list)(table)
+	}
+	return nil, nil
+}
 
 // Locate makes one attempt to read a block from all its holders. It returns nil if the block is present and
 // delivered, ErrNotFound if it is absent, and an *UnknownError otherwise. A get repeats this while the answer is unknown.
@@ -62,6 +77,11 @@ func (c *Client) Locate(ctx context.Context, hash block.Hash, timeout time.Durat
 	s := c.newSearch([]block.Hash{hash}, []int{0}, func(_ int, _ block.Encoded, content []byte) { deliver(content) })
 	s.roundTimeout = timeout
 	return s.runAttempt(ctx)
+}
+
+// NewHoldersDownError is the result that Locate would have for a block that no running holder has, while holders are down.
+func NewHoldersDownError(hash block.Hash, holders []id.Node) *UnknownError {
+	return &UnknownError{Hash: hash, SilentHolders: holders, cause: "they are down, or their block store is unavailable"}
 }
 
 // concludeAttempt is the only place that decides that a block is absent. It describes the remaining block with the
@@ -78,9 +98,7 @@ func (s *search) concludeAttempt(roundErr error) error {
 	if best == nil {
 		return nil
 	}
-	if list := s.client.listUnlisted.Load(); list != nil {
-		best.UnlistedNodes = (*list)()
-	}
+	best.UnlistedNodes = s.unlistedDown
 	if roundErr == nil && best.countHolders() == 0 && len(best.UnlistedNodes) == 0 {
 		return fmt.Errorf("%w: %s", ErrNotFound, best.Hash)
 	}

@@ -59,7 +59,7 @@ type Client struct {
 	putLanes     putLanes
 
 	localGets    getLatencies
-	listUnlisted atomic.Pointer[func() []id.Node]
+	listUnlisted atomic.Pointer[UnlistedSource]
 
 	generationMutex sync.Mutex
 	generation      id.Generation

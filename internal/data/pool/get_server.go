@@ -139,7 +139,7 @@ func (s *Server) handleSearch(ctx context.Context, from id.Node, request searchR
 	if err != nil {
 		return nil, err
 	}
-	hadUnreadableDisk := s.hasUnreadableDisk() // A disk can return or fail during the read.
+	hadUnreadableDisk := s.HasUnreadableDisk() // A disk can return or fail during the read.
 	err = s.RunUnderTable(ctx, from, request.Version, func(*placement.Table) error {
 		result := make(chan error, 1)
 		s.config.Store.StartGetMany(hashes, func(copies []block.Encoded, err error) {
@@ -148,13 +148,14 @@ func (s *Server) handleSearch(ctx context.Context, from id.Node, request searchR
 		})
 		return <-result
 	})
-	if hadUnreadableDisk || s.hasUnreadableDisk() {
+	if hadUnreadableDisk || s.HasUnreadableDisk() {
 		reply = append(reply, incompleteSearchMarker)
 	}
 	return reply, err
 }
 
-func (s *Server) hasUnreadableDisk() bool {
+// HasUnreadableDisk reports whether this node may have copies that it does not find, so that their state is unknown.
+func (s *Server) HasUnreadableDisk() bool {
 	return s.config.HasUnreadableDisk != nil && s.config.HasUnreadableDisk()
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/membership"
+	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
 	"github.com/varve-storage/varve/internal/store/blockstore"
@@ -150,7 +151,7 @@ func TestAbsenceIsUnknownWhileADiskOrAnUnlistedNodeMayHaveTheBlock(t *testing.T)
 		requireUnknown("restart nodes [" + string(holders[4]))
 		f.GetNode(holders[4]).HasUnreadableDisk.Store(false)
 		require.ErrorIs(t, client.Locate(t.Context(), block.Hash{1}, time.Second, nil), pool.ErrNotFound)
-		client.SetUnlistedSource(func() []id.Node { return []id.Node{"n9"} })
+		client.SetUnlistedSource(func(*placement.Table) (up, down []id.Node) { return nil, []id.Node{"n9"} })
 		requireUnknown("nodes [n9] may have the last copy")
 	})
 }

@@ -34,6 +34,8 @@ type search struct {
 	// unanswered has the indexes that each holder left open in the last round, and incomplete
 	// those for which it has answered with incompleteSearchMarker in the last attempt.
 	unanswered, incomplete map[id.Node][]int
+	// unlistedUp and unlistedDown are the result of the UnlistedSource at the start of the last attempt.
+	unlistedUp, unlistedDown []id.Node
 }
 
 type searchReply struct {
@@ -64,6 +66,7 @@ func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes 
 func (s *search) runAttempt(ctx context.Context) error {
 	routing := s.client.router.getRouting()
 	s.incomplete = map[id.Node][]int{}
+	s.unlistedUp, s.unlistedDown = s.client.listUnlistedNodes(routing.table)
 	err := s.runRound(ctx, routing)
 	if err == nil && len(s.remaining) > 0 && !defect.IsEnabled(defect.SearchOneRound) {
 		err = s.runRound(ctx, routing)
@@ -115,6 +118,9 @@ func (s *search) runRound(ctx context.Context, routing *routing) error {
 
 func (s *search) groupByHolder(routing *routing) map[id.Node][]int {
 	indexesByHolder := map[id.Node][]int{}
+	for _, name := range s.unlistedUp {
+		indexesByHolder[name] = slices.Clone(s.remaining)
+	}
 	for _, index := range s.remaining {
 		for _, holder := range routing.table.GetHolders(routing.table.GetPartition(s.hashes[index])) {
 			if target := routing.routes[holder]; !target.isDestroyed {

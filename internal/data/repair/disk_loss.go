@@ -14,7 +14,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
@@ -160,7 +159,7 @@ func (s *Service) resolveDiskLosses(ctx context.Context) error {
 	for ctx.Err() == nil {
 		membersChanged := s.config.Members.Changed()
 		members, record := s.config.Members.GetSnapshot(), s.diskLosses.getRecord()
-		if (len(record.Value) > 0 || s.getDamage().AwaitsSource) && members.SelectOwner(resolverKey) == s.self {
+		if (len(record.Value) > 0 || s.getDamage().needsAnotherWalk()) && members.SelectOwner(resolverKey) == s.self {
 			if err := s.resolveIfRepaired(ctx, record); err != nil && ctx.Err() == nil {
 				s.config.Logger.Warn("the check for lost blocks failed and will be retried", "error", err)
 			}
@@ -187,7 +186,7 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 	if !status.isRepaired && (time.Now().Before(s.nextPartialWalk) || !s.backlog.getView().isReleaseBlockedBy(record.Value)) {
 		return nil
 	}
-	if time.Now().Before(s.nextPartialWalk) && len(s.backlog.getView().listAwaitedNodes(record.Value)) > 0 {
+	if time.Now().Before(s.nextPartialWalk) && (len(s.ListAwaitedNodes()) > 0 || status.hasUnreadableDisk && s.getDamage().Unknown.Count > 0) {
 		return nil
 	}
 	if status.isRepaired && len(record.Value) >= placement.OwnerCount {
@@ -211,28 +210,6 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 			"nodes", record.Value, "lost_block_count", report.LostBlockCount, "problems", report.Problems)
 	}
 	return s.diskLosses.clearRecord(ctx, record.Revision)
-}
-
-// listAwaitedNodes returns the delisted nodes that are down and not destroyed, if losses may have
-// cost a block all its copies. Their disks still have the blocks that they held.
-func (v *view) listAwaitedNodes(losses []id.Node) (names []id.Node) {
-	if len(losses) < placement.OwnerCount {
-		return nil
-	}
-	for _, node := range v.members.ListNodes() {
-		if _, isListed := v.table.FindNode(node.Name); !isListed && !node.IsStoreUp() && node.State != membership.Destroyed {
-			names = append(names, node.Name)
-		}
-	}
-	return names
-}
-
-// ListAwaitedNodes returns the delisted nodes that may have the last copy of a block.
-func (s *Service) ListAwaitedNodes() []id.Node {
-	if current := s.backlog.getView(); current != nil {
-		return current.listAwaitedNodes(s.diskLosses.getRecord().Value)
-	}
-	return nil
 }
 
 // checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.

@@ -25,8 +25,8 @@ func describeDrainWaits(current *view, reports []*nodeReport, losses []id.Node, 
 			waits[node.name] = fmt.Sprintf("space on node %s; free some, or add a node", fullNode)
 		case hasLoss:
 			waits[node.name] = "the repair of the pool, because it has crashed or lost a copy"
-		case report != nil && report.HasUnreadableDisk && damage.LostBlockCount > 0:
-			waits[node.name] = "its unreadable disk, which may have lost blocks; restore the disk, restart the node and run `varve cluster scrub`, or stop the node and declare it destroyed"
+		case report != nil && report.HasUnreadableDisk && damage.hasMissingBlocks():
+			waits[node.name] = "its unreadable disk, which may have lost blocks; restore the disk and restart the node, or stop the node and declare it destroyed"
 		default:
 			waits[node.name] = "other nodes to copy its blocks"
 		}

@@ -107,7 +107,7 @@ func (s *Service) advanceRecount(ctx context.Context, stage catalog.RecountStage
 		sourceTimeout = defaultSourceTimeout
 	}
 	report, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true, SourceTimeout: sourceTimeout})
-	if report.UnavailableBlockCount > 0 && s.GetClusterStatus(ctx).isRepaired { // No holder is down, so a source is.
+	if report.isSourceUnavailable() && s.GetClusterStatus(ctx).isRepaired {
 		return errors.Join(err, s.config.Catalog.AdvanceRecount(ctx, catalog.RecountAwaitingSource), retry.Sleep(ctx, sourceRetryDelay))
 	}
 	if err != nil {

@@ -49,7 +49,7 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 	if len(partitions) == 0 {
 		return placement.Release{}, nil
 	}
-	hasSkippedData := s.hasSkippedData() // Its return is a loss, so this is read first.
+	hasSkippedData := s.config.Server.HasUnreadableDisk() // Its return is a loss, so this is read first.
 	// This follows the transfers, so it has every loss that they have met.
 	losses, err := s.diskLosses.fetchNodes(ctx)
 	if err != nil {
@@ -78,10 +78,6 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 	return release, err
 }
 
-func (s *Service) hasSkippedData() bool {
-	return s.config.HasMissingDisk || s.config.Store.HasSkippedData()
-}
-
 // mayReleaseSelf reports whether the pool is known not to need the copies that this node's handoffs could not see:
 // its loss is resolved, and no retained block is missing that an unreadable disk may have.
 func (s *Service) mayReleaseSelf(ctx context.Context, losses []id.Node, hasSkippedData bool) (bool, error) {
@@ -92,7 +88,7 @@ func (s *Service) mayReleaseSelf(ctx context.Context, losses []id.Node, hasSkipp
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return false, fmt.Errorf("read the result of the last scrub: %w", err)
 	}
-	return damage.Value.LostBlockCount == 0, nil
+	return !damage.Value.hasMissingBlocks(), nil
 }
 
 // listCompletedTransfers returns the partitions that have former holders and no work for this node, except for delegated blocks.

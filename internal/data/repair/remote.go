@@ -66,7 +66,7 @@ func (c *rootChecker) pullRemoteBlocks(ctx context.Context, hashes []block.Hash,
 // callSources repeats its first error, so a link that is down costs at most one SourceTimeout for each root.
 func (c *rootChecker) callSources(ctx context.Context, call func(context.Context) error) error {
 	if c.options.SkipsSources {
-		return errUnavailableBlock
+		return errMoveSourceUnavailable
 	}
 	if failure := c.sourceFailure.Load(); failure != nil {
 		return *failure
@@ -78,7 +78,7 @@ func (c *rootChecker) callSources(ctx context.Context, call func(context.Context
 		if errors.Is(cmp.Or(ctx.Err(), err), context.DeadlineExceeded) {
 			err = fmt.Errorf("%w: %w", errSourceTimeout, err)
 		}
-		err = fmt.Errorf("%w: %w", errUnavailableBlock, err)
+		err = fmt.Errorf("%w: %w", errMoveSourceUnavailable, err)
 		c.sourceFailure.Store(&err)
 	}
 	return err

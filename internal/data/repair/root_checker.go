@@ -34,9 +34,9 @@ const (
 )
 
 var (
-	errRemoteBlock      = errors.New("block is not hydrated")
-	errUnavailableBlock = errors.New("block has no copy on a node that is up")
-	errSourceTimeout    = errors.New("the source of a move has timed out")
+	errRemoteBlock           = errors.New("block is not hydrated")
+	errMoveSourceUnavailable = errors.New("the source of a move is unavailable")
+	errSourceTimeout         = errors.New("the source of a move has timed out")
 )
 
 // rootChecker counts and restores the copies of the blocks of one root or series.
@@ -166,14 +166,17 @@ func (c *rootChecker) repairBlocks(ctx context.Context, hashes []block.Hash, cop
 	var readable []block.Block
 	missingCopyCount := 0
 	for index, err := range failures {
-		switch {
+		switch unknown, isUnknown := errors.AsType[*pool.UnknownError](err); {
 		case err == nil:
 			readable = append(readable, blocks[index])
 			missingCopyCount += placement.OwnerCount - copyCounts[hashes[index]]
 		case errors.Is(err, errRemoteBlock):
 			c.result.RemoteCount++
-		case errors.Is(err, errUnavailableBlock):
+		case errors.Is(err, errMoveSourceUnavailable):
 			c.result.UnavailableCount++
+		case isUnknown:
+			c.result.UnavailableCount++
+			c.result.Unknown.add(unknownBlocks{Count: 1, Cause: unknown.DescribeWaits()})
 		case !errors.Is(err, pool.ErrNotFound):
 			return err
 		case len(c.result.Lost) < maxLostHashes:
@@ -207,25 +210,22 @@ func (c *rootChecker) readBlocks(ctx context.Context, hashes []block.Hash, deliv
 	return failures
 }
 
+// readMissingBlock has the results of Locate. Only an unknown state that a reachable holder causes is retried.
 func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, deliver func(int, []byte)) error {
 	current := c.backlog.getView()
 	holders := current.listHolders(current.table.GetPartition(hash))
-	if slices.ContainsFunc(holders, holder.mayReturn) {
-		return retry.Permanent(errUnavailableBlock)
+	if slot := slices.IndexFunc(holders, holder.mayReturn); slot >= 0 {
+		return retry.Permanent(pool.NewHoldersDownError(hash, []id.Node{holders[slot].name}))
 	}
 	err := c.config.Client.Locate(ctx, hash, readAttemptTimeout, func(content []byte) { deliver(0, content) })
-	switch unknown, isUnknown := errors.AsType[*pool.UnknownError](err); {
-	case !isUnknown:
-		return retry.Permanent(err)
-	case len(unknown.SilentHolders) > 0:
+	if unknown, isUnknown := errors.AsType[*pool.UnknownError](err); isUnknown && len(unknown.SilentHolders) > 0 {
 		_, _ = c.countCopies(ctx, []block.Hash{hash}) // It updates unreachableHolders.
-		if !slices.ContainsFunc(holders, c.isUnreachable) {
+		isUnlisted := func(name id.Node) bool { return findHolder(holders, name).role == roleNone }
+		if !slices.ContainsFunc(unknown.SilentHolders, isUnlisted) && !slices.ContainsFunc(holders, c.isUnreachable) {
 			return err
 		}
-	case len(unknown.UnlistedNodes) == 0: // A disk may stay unreadable, so its blocks count as lost until a scrub finds them.
-		return retry.Permanent(fmt.Errorf("%w: %s", pool.ErrNotFound, err.Error()))
 	}
-	return retry.Permanent(errUnavailableBlock)
+	return retry.Permanent(err)
 }
 
 type unreadablePageError struct {

@@ -37,7 +37,7 @@ type ScrubReport struct {
 	// LostBlockCount counts the distinct retained blocks that no holder has, up to
 	// maxLostHashes. Blocks below a lost index page cannot be counted.
 	LostBlockCount uint64
-	// UnavailableBlockCount counts the blocks that only a node or source cluster that is down can have.
+	// UnavailableBlockCount counts the blocks that only a missing disk, or a node or source cluster that is down, can have.
 	UnavailableBlockCount uint64
 	// RemoteBlockCount counts the blocks that a move has not yet brought to this cluster.
 	RemoteBlockCount uint64
@@ -45,6 +45,14 @@ type ScrubReport struct {
 	Problems []string
 	// Warnings names the nodes and roots that were not completely checked.
 	Warnings []string
+
+	unknown unknownBlocks
+}
+
+// isSourceUnavailable reports whether only the sources of moves have kept the walk from a conclusion.
+// A worker of release 0.2.0 does not tell its unknown blocks apart, so the caller must also find the pool repaired.
+func (r *ScrubReport) isSourceUnavailable() bool {
+	return r.UnavailableBlockCount > 0 && r.unknown.Count == 0
 }
 
 // isInconclusive reports whether another walk is needed to tell whether blocks are lost.
@@ -57,7 +65,13 @@ type damageRecord struct {
 	LostBlockCount int
 	// AwaitsSource means that a walk after a crash or a catalog restore has left the blocks that only the source of a move has.
 	AwaitsSource bool `cbor:",omitempty"`
+	// Unknown is what the last walk has neither found nor proved to be lost.
+	Unknown unknownBlocks `cbor:",omitzero"`
 }
+
+func (d damageRecord) hasMissingBlocks() bool { return d.LostBlockCount > 0 || d.Unknown.Count > 0 }
+
+func (d damageRecord) needsAnotherWalk() bool { return d.AwaitsSource || d.Unknown.Count > 0 }
 
 // clusterScrub coordinates one ScrubCluster.
 type clusterScrub struct {
@@ -70,6 +84,8 @@ type clusterScrub struct {
 	mutex  sync.Mutex
 	report ScrubReport
 	lost   map[block.Hash]bool
+	// hasFailedWalk means that the walk or the repair of some root has not completed.
+	hasFailedWalk bool
 }
 
 func (s *Service) newClusterScrub(options walkOptions) *clusterScrub {
@@ -103,10 +119,13 @@ func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubRe
 		return ScrubReport{}, fmt.Errorf("scrub: %w", err)
 	}
 	scrub.report.LostBlockCount = uint64(len(scrub.lost))
-	record := damageRecord{LostBlockCount: len(scrub.lost)}
+	record := damageRecord{LostBlockCount: len(scrub.lost), Unknown: scrub.report.unknown}
 	record.AwaitsSource = s.getDamage().AwaitsSource && (!scrub.options.PullsData || scrub.report.isInconclusive())
 	if scrub.report.isInconclusive() { // An earlier loss is not disproved.
 		record.LostBlockCount = max(record.LostBlockCount, s.getDamage().LostBlockCount)
+		if record.Unknown.Count == 0 && scrub.hasFailedWalk {
+			record.Unknown = s.getDamage().Unknown
+		}
 	}
 	if _, err := s.config.Catalog.Transact(ctx, s.openDamageCollection().PutRecord(damageKey, record)); err != nil {
 		return ScrubReport{}, fmt.Errorf("record scrub result: %w", err)
@@ -230,6 +249,7 @@ func (c *clusterScrub) scrubRoot(ctx context.Context, shard uint64, root rootRef
 	for _, hash := range result.Lost[:min(len(result.Lost), maxLostHashes-len(c.lost))] {
 		c.lost[hash] = true
 	}
+	c.hasFailedWalk = c.hasFailedWalk || result.Failure != ""
 	c.report.addRoot(root.Description, result)
 	return nil
 }
@@ -238,12 +258,14 @@ func (r *ScrubReport) addRoot(description string, result rootScrubResult) {
 	r.CheckedBlockCount += result.CheckedCount
 	r.RepairedCopyCount += result.RepairedCount
 	r.UnavailableBlockCount += result.UnavailableCount
+	r.unknown.add(result.Unknown)
 	r.RemoteBlockCount += result.RemoteCount
 	if len(result.Lost) > 0 {
 		r.Problems = append(r.Problems, fmt.Sprintf("%s: %d blocks are lost, such as %s", description, len(result.Lost), result.Lost[0]))
 	}
 	if result.UnavailableCount > 0 {
-		r.Problems = append(r.Problems, fmt.Sprintf("%s: %d blocks have no copy on a node that is up", description, result.UnavailableCount))
+		r.Problems = append(r.Problems, fmt.Sprintf("%s: %d blocks have no copy on a node that is up: %s", description, result.UnavailableCount,
+			cmp.Or(result.Unknown.Cause, "a node or the source of a move does not answer")))
 	}
 	if result.Failure != "" {
 		r.Problems = append(r.Problems, fmt.Sprintf("%s: %s", description, result.Failure))

@@ -45,10 +45,23 @@ type walkOptions struct {
 type rootScrubResult struct {
 	CheckedCount, RepairedCount, UnavailableCount, RemoteCount uint64
 	Lost                                                       []block.Hash
+	// Unknown has those of UnavailableCount that this cluster may have.
+	Unknown unknownBlocks `cbor:",omitzero"`
 	// Failure says why the walk or a repair did not complete.
 	Failure string
 	// HasSourceTimedOut reports that a source did not answer within the SourceTimeout.
 	HasSourceTimedOut bool `cbor:",omitempty"`
+}
+
+// unknownBlocks counts the blocks that only a node that is down or a missing disk can have.
+type unknownBlocks struct {
+	Count uint64
+	// Cause names the nodes and the remedy for one of them.
+	Cause string
+}
+
+func (u *unknownBlocks) add(other unknownBlocks) {
+	u.Count, u.Cause = u.Count+other.Count, cmp.Or(u.Cause, other.Cause)
 }
 
 func listRootReferences(roots catalog.Roots) []rootReference {

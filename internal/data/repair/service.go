@@ -22,6 +22,8 @@
 //     once three other holders have confirmed each block that it lacks.
 //   - After three nodes have lost disks or copies before a repair was complete, the pool is
 //     unhealthy until a walk of all roots has found every retained block.
+//   - A block is lost only if pool.Client.Locate proves its absence. One whose state is unknown keeps
+//     the pool unhealthy, and the walk is repeated until it is found or lost.
 //   - After the upgrade from release 0.1.0, the pool is unhealthy until every node has passed
 //     all its copies to their owners, and such a walk has ended. Handoff keeps them meanwhile.
 package repair
@@ -70,8 +72,6 @@ type Config struct {
 	Server   *pool.Server
 	Client   *pool.Client
 	Index    *timeindex.Store
-	// HasMissingDisk means that the node has started without one of its disks, of which Store does not know.
-	HasMissingDisk bool
 	// BytesPerSecond limits what this node copies while it serves foreground
 	// requests. An idle node copies idleRateFactor times as fast.
 	BytesPerSecond int
@@ -108,8 +108,8 @@ type Service struct {
 	extraCopySlots *semaphore.Weighted
 	damage         atomic.Pointer[damageRecord]
 	diskLosses     *diskLosses
-	// nextPartialWalk and nextSourceWalk belong to resolveDiskLosses.
-	nextPartialWalk, nextSourceWalk time.Time
+	// nextPartialWalk and nextRepeatedWalk belong to resolveDiskLosses.
+	nextPartialWalk, nextRepeatedWalk time.Time
 	// isVerifyingStore is set during the scrub of an outdated store.
 	isVerifyingStore atomic.Bool
 	// isStoreVerified is set once that scrub, if any, has ended and the serial has risen.
@@ -148,7 +148,7 @@ func NewService(config Config) *Service {
 		s.copyLocks[index] = semaphore.NewWeighted(1)
 	}
 	s.registerMetrics()
-	config.Client.SetUnlistedSource(s.ListAwaitedNodes)
+	config.Client.SetUnlistedSource(s.listUnlistedNodes)
 	config.Server.ObserveSparePuts(s.backlog.addSparePuts)
 	transport.HandleTyped(config.Endpoint, compareMethod, s.handleCompare)
 	transport.HandleTyped(config.Endpoint, offerMethod, s.handleOffer)

@@ -54,8 +54,8 @@ type ClusterStatus struct {
 	// diskLosses is the union of nodeReport.DiskLosses.
 	diskLosses []id.Node
 	// hasRecountOnAllNodes means that isRepaired covers the work of the recount.
-	hasRecountOnAllNodes bool
-	hasFullNode          bool
+	hasRecountOnAllNodes           bool
+	hasFullNode, hasUnreadableDisk bool
 }
 
 type nodeReport struct {
@@ -150,7 +150,7 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 	report := nodeReport{
 		Boot: s.config.Boot, IsStoreAvailable: usage.Failure == "", IsFull: usage.Full,
 		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{}, DiskLosses: s.diskLosses.listNodes(), Damage: s.getDamage(),
-		UnreadableCount: len(s.config.Store.ListUnreadable()), IsUnverified: isUnverified, HasUnreadableDisk: s.hasSkippedData(),
+		UnreadableCount: len(s.config.Store.ListUnreadable()), IsUnverified: isUnverified, HasUnreadableDisk: s.config.Server.HasUnreadableDisk(),
 		CertainLosses:    s.ListCertainLosses(),
 		IsIntactAndEmpty: s.backlog.isStoreEmpty && s.diskLosses.hadCurrentSerial.Load() && s.config.Store.CountLosses() == 0,
 	}
@@ -194,7 +194,9 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		isRecountPending = isRecountPending || report.Progress.IsRecountPending
 		status.hasRecountOnAllNodes = status.hasRecountOnAllNodes && report.Progress.HasRecount
 		status.hasFullNode = status.hasFullNode || report.IsFull
+		status.hasUnreadableDisk = status.hasUnreadableDisk || report.HasUnreadableDisk
 		damage.LostBlockCount = max(damage.LostBlockCount, report.Damage.LostBlockCount)
+		damage.Unknown = cmp.Or(damage.Unknown, report.Damage.Unknown)
 		for _, name := range report.DiskLosses {
 			hasLostDisk[name] = true
 		}
@@ -236,18 +238,26 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	default:
 		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", certainLossCount)
 	}
-	for _, name := range current.listAwaitedNodes(status.diskLosses) {
-		status.addProblem("node %s may have the last copy of a block; start it, or declare it destroyed", name)
-	}
 	if isRecountPending {
 		status.addProblem("the copies are being recounted, because release 0.1.0 may have stored too few; this ends with a check of all retained blocks")
 	}
-	if damage.LostBlockCount > 0 {
-		status.addProblem("the last scrub found no copy of %d retained blocks", damage.LostBlockCount)
-	}
+	status.addDamageProblems(current, damage)
 	status.DrainWaits = describeDrainWaits(current, reports, status.diskLosses, damage)
 	status.Healthy = len(status.Problems) == 0
 	return status
+}
+
+func (c *ClusterStatus) addDamageProblems(current *view, damage damageRecord) {
+	_, awaited := selectUnlistedNodes(current.table, current.members, c.diskLosses, damage)
+	for _, name := range awaited {
+		c.addProblem("node %s may have the last copy of a block; start it, or declare it destroyed", name)
+	}
+	if damage.LostBlockCount > 0 {
+		c.addProblem("the last scrub found no copy of %d retained blocks", damage.LostBlockCount)
+	}
+	if damage.Unknown.Count > 0 {
+		c.addProblem("%d retained blocks were unavailable in the last scrub, which is being repeated: %s", damage.Unknown.Count, damage.Unknown.Cause)
+	}
 }
 
 func countCertainLosses(current *view, reports []*nodeReport) int {

@@ -58,11 +58,10 @@ func listCertainLosses(losses, suspects []id.Node) []id.Node {
 // checkSuspectedLosses walks all roots of a repaired pool, and resolves record unless a node keeps the walk from ending.
 func (s *Service) checkSuspectedLosses(ctx context.Context, record catalog.Record[[]id.Node]) error {
 	report, err := s.checkRetainedBlocks(ctx, walkOptions{SourceTimeout: firstSourceTimeout})
-	// No holder is down, so a source is.
-	isSourceAway := report.UnavailableBlockCount > 0 && len(s.backlog.getView().listAwaitedNodes(record.Value)) == 0 && s.GetClusterStatus(ctx).isRepaired
+	isSourceAway := report.isSourceUnavailable() && len(s.ListAwaitedNodes()) == 0 && s.GetClusterStatus(ctx).isRepaired
 	// A hydration does not pull a block twice, so the later walk must pull the remote ones.
 	if isSourceAway || err == nil && report.RemoteBlockCount > 0 {
-		s.nextSourceWalk = time.Now()
+		s.nextRepeatedWalk = time.Now()
 		_, err = s.openDamageCollection().Update(ctx, damageKey, func(damage *damageRecord, _ bool) error {
 			damage.AwaitsSource = true
 			return nil
@@ -76,15 +75,16 @@ func (s *Service) checkSuspectedLosses(ctx context.Context, record catalog.Recor
 	return s.diskLosses.clearRecord(ctx, record.Revision)
 }
 
-// repeatPostponedWalk ends damageRecord.AwaitsSource with the first conclusive walk.
+// repeatPostponedWalk runs until damageRecord.needsAnotherWalk ends.
 func (s *Service) repeatPostponedWalk(ctx context.Context) error {
-	if time.Now().Before(s.nextSourceWalk) {
+	// Before the repair, a node that has returned may have the last copy in a partition of which it is no holder.
+	if time.Now().Before(s.nextRepeatedWalk) || s.getDamage().Unknown.Count > 0 && !s.GetClusterStatus(ctx).isRepaired {
 		return nil
 	}
 	start := time.Now()
 	_, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true})
 	// Hydrations wait for this walk, so a cheap one is repeated soon.
-	s.nextSourceWalk = time.Now().Add(min(max(time.Since(start), firstSourceTimeout), sourceRetryDelay))
+	s.nextRepeatedWalk = time.Now().Add(min(max(time.Since(start), firstSourceTimeout), sourceRetryDelay))
 	return err
 }
 
@@ -97,7 +97,7 @@ func (s *Service) WaitUntilLossesAreChecked(ctx context.Context) error {
 		if errors.Is(damageErr, catalog.ErrNotFound) {
 			damageErr = nil
 		}
-		if err := errors.Join(lossesErr, damageErr); err != nil || len(losses) < placement.OwnerCount && !damage.Value.AwaitsSource {
+		if err := errors.Join(lossesErr, damageErr); err != nil || len(losses) < placement.OwnerCount && !damage.Value.needsAnotherWalk() {
 			return err
 		}
 		if err := retry.Sleep(ctx, lossPollInterval); err != nil {

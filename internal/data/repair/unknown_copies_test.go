@@ -222,8 +222,7 @@ func TestDrainOfANodeWithAMissingDiskWaitsWhileBlocksAreLost(t *testing.T) {
 		f.deleteAllCopies(blocks[0].Hash)
 		require.EqualValues(t, 1, f.scrubCluster().LostBlockCount)
 		synctest.Wait()
-		f.getService(holders[0]).config.HasMissingDisk = true
-		require.Equal(t, holders[:1], f.getService(holders[1]).ListNodesWithUnreadableDisks(t.Context()))
+		f.GetNode(holders[0]).HasUnreadableDisk.Store(true)
 		f.Members.SetState(holders[0], membership.Draining)
 		time.Sleep(time.Minute)
 		require.Contains(t, f.GetNode("n0").ListHolders(blocks[0].Hash), holders[0])

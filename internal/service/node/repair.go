@@ -22,7 +22,6 @@ func (p *process) openRepair() error {
 			return p.moves.Gateway.ListAbsentAtSources(ctx, imports, hashes)
 		},
 		ScrubLog: p.logServer.ScrubFiles, PublishDirectWrites: p.publishDirectWrites, Scheduler: p.scheduler,
-		HasMissingDisk: len(p.directories.failures) > 0,
 		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
 	}))
 	if loss := p.earlyLoss.Load(); loss != nil {

@@ -141,7 +141,8 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	store := c.openStore(node)
 	node.Endpoint = c.options.NewEndpoint(name)
 	node.Server = pool.NewServer(pool.ServerConfig{
-		Endpoint: node.Endpoint, Store: store, Tables: node.Tables, Scheduler: node.Scheduler, HasUnreadableDisk: node.HasUnreadableDisk.Load,
+		Endpoint: node.Endpoint, Store: store, Tables: node.Tables, Scheduler: node.Scheduler,
+		HasUnreadableDisk: func() bool { return node.HasUnreadableDisk.Load() || node.Store.HasSkippedData() },
 	})
 	node.Client = pool.NewClient(pool.ClientConfig{
 		Endpoint: node.Endpoint, Catalog: node.Catalog, Members: c.Members, Tables: node.Tables,
