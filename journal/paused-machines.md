@@ -26,19 +26,38 @@ A write that was never acknowledged is in the history too, so a check before the
 | --- | --- |
 | Members store the time of receipt, and the recovery judges | Rejected: a late receipt is a stall or a pause, and only the writer can tell which. After a partition and a crash, both ordinary, the recovery would refuse instants. It also changes the log's format. |
 | Stamp the write again | Rejected: the local member has the first stamp, and all copies of a sequence must be equal. |
-| **Members refuse an append after its deadline** | Chosen. No other machine ever stores an unchecked stamp, so the recovery has nothing to judge. A stall costs a second send and no instant. |
+| **Members refuse an append after its deadline** | Chosen. A machine with a correct clock never stores an unchecked stamp. A stall costs a second send and no instant. |
 
 The deadline is 100 ms, the size of the smallest step, or the hedge delay if that is more. A fixed one would send every bulk batch twice on a link with 200 ms of queue.
 Replies carry the member's time, which restores the 100 ms for acknowledged writes, and catches a clock that jumped forward.
 A refusal makes the writer ask the voters, record what it has misordered, and send without a deadline. Meanwhile it retries with new deadlines,
 so a stall or one wrong member needs no voter.
 
-The writer's own member shares its clock, and accepts. A recovery therefore takes the log's end only from complete replies if those prove absence,
-and the writer's node reports itself as incomplete if it has unchecked records and its clock stood still.
+## Members that share the pause
 
-**What remains:** if the complete replies do not suffice, a record that only the writer's node has may have been acknowledged, and is kept with its stamp.
-It is early only after a pause, a failure of that node before it reaches the voters, and two more members down or restarted. Refusing there would refuse
-the outage of every power loss. Writing locally only after a remote reply would close it, for a further round trip in each commit.
+The writer's own member shares its clock, and so does one that was [paused with it](bugs/machines-paused-together-backdate-writes.md). Both accept the early stamp.
+
+| Option | Result |
+| --- | --- |
+| The writer's node reports itself as incomplete, and a watcher records the pause within 5 s | Replaced. Both need the writer's process to survive, and the first made a recovery wait for members that were down. |
+| Apply the stored steps of any two members | Rejected: it misses a writer that crashes with one paused member left, and refuses instants after a pause of two members alone. |
+| Refuse every stamp that no running member verifies | Rejected: a power loss leaves no such member. |
+| **Members store their pauses, and a member without one verifies the records that it holds** | Chosen. A commit gains 8 bytes and no round trip. A recovery gains one probe of the voters per holder and one catalog read per member. |
+
+A member confirms its clock and stores its pauses before it answers a seal, and otherwise within 250 ms of noticing them. The recovery stores its verdict before it copies a record, because the next one
+would take the copy for a verification. A writer checks its own stamps before it closes a segment, because no seal follows. An append carries its first stamp: a writer repeats it with new deadlines, so a member can accept a stamp from before its own pause.
+
+## What cannot be known
+
+A recovery with three complete replies keeps only records of running processes, each of which has either verified the stamp or stored its pause. A wrong stamp thus needs three members that have restarted or are destroyed,
+and that no member which shared the pause has reached the catalog since. No protocol can do better there. Take a set H of machines, with the writer and all holders of a record, and the instants t0 < t1:
+
+- **A.** At t0 the client sends a write, and H stores it. All other messages are lost. H loses power, and starts after t1.
+- **B.** H is paused at t0 and resumed at t1. The client sends the write, H stores it, and all other messages are lost. H loses power, and starts at the same time as in A.
+
+H runs the same steps with the same clock readings in both, and the others receive the same messages, so all disks and memories are equal afterwards. An instant between t0 and t1 must contain the write in A if it was acknowledged, and must not in B.
+A refusal in B is also one in A, and so of the outage of every power loss. Dropping the record loses an acknowledged write if H has three members. If it has fewer, two other members have restarted too, and may have come back with older disks, so the recovery cannot exclude that.
+The only way out is to store no write before a machine outside every possible H has answered. A voter's reply would do, at a further round trip per commit, and no write could then proceed without the voters.
 
 ## Steps
 

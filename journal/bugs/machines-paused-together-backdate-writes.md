@@ -15,9 +15,7 @@ confirmation neither sends nor accepts a timed append, so the writer asks the vo
 that later found its own pause assumed that the members had checked its acknowledged stamps. It now refuses the instants from its last confirmation if it has stamped any write since.
 That also affects a volume that was written only in the 2 s before the pause.
 
-The writer records that within 5 s and when it stops, instead of at its next publish, which a fenced writer never makes.
+**If the writer crashed** within 5 s, the recovery trusted the stamps. One paused member beside the writer was enough for an unacknowledged write, and so was a writer that had closed the segment itself.
+Now [members store their pauses](../paused-machines.md#members-that-share-the-pause), and the recovery refuses those instants unless a member without a pause holds the records.
 
-**Open.** If the writer crashes or loses the voters in those seconds, the recovery trusts the stamps. A surviving member knows its own local step, but not whether the writer shared it:
-reporting it in a seal would refuse instants after the pause of any one member. Storing local steps with their node, and applying those of two members of a log, would leave only the crash of all three.
-
-**Tests.** `TestStampOfMachinesThatWerePausedTogetherIsChecked`, `TestWriteAfterAPauseOfTheWriterAndItsMembersIsInNoEarlierRestore`, `TestWriterRecordsAPauseThatItsMembersSharedWithoutAPublish`.
+**Tests.** `TestStampOfMachinesThatWerePausedTogetherIsChecked`, `TestWriteAfterASharedPauseIsInNoEarlierRestore`, and `internal/data/writelog/pauses_test.go`.

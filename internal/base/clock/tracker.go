@@ -33,6 +33,8 @@ type Step struct {
 	Size   time.Duration
 	// IsLocal means that the voters saw no step: this machine's monotonic clock stood still or jumped.
 	IsLocal bool `cbor:"-"`
+	// IsPause means that this machine stood still together with too many voters for IsLocal.
+	IsPause bool `cbor:"-"`
 }
 
 // GetEnd returns the first reading after the step.

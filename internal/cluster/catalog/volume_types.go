@@ -157,6 +157,8 @@ type Segment struct {
 	End id.Sequence `cbor:",omitempty"`
 	// Verified means that the writer has checked the identity of each member. It is set from version.Cluster2.
 	Verified bool `cbor:",omitempty"`
+	// StaleTimes are pauses of members that the writer may have shared. A recovery sets it, from version.Cluster3.
+	StaleTimes []clock.Interval `cbor:",omitempty"`
 }
 
 // AttachedVolume is an entry of the index of attachments by node.

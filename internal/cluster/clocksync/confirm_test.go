@@ -135,6 +135,11 @@ func TestStepIsLocalUnlessTheVotersHaveSeenIt(t *testing.T) {
 		"jump":                  {func(f *fixture) { f.pauseMachines(-pause, "node") }, []clock.Step{{Size: -pause, IsLocal: true}}},
 		"step":                  {func(f *fixture) { f.stepVoters(voterNames, pause) }, []clock.Step{{Size: pause}}},
 		"pause of three voters": {func(f *fixture) { f.pauseMachines(pause, voterNames[:3]...) }, []clock.Step{{Size: -pause}}},
+		"pause with three voters that are corrected later": {func(f *fixture) {
+			f.pauseMachines(pause, "node", "v0", "v1", "v2")
+			time.Sleep(time.Second)
+			f.stepVoters(voterNames[:3], pause)
+		}, []clock.Step{{Size: pause, IsPause: true}}},
 		"pause with two voters down": {func(f *fixture) {
 			f.network.Isolate("v0")
 			f.network.Isolate("v1")
@@ -153,7 +158,7 @@ func TestStepIsLocalUnlessTheVotersHaveSeenIt(t *testing.T) {
 				time.Sleep(time.Minute)
 				var actual []clock.Step
 				for _, step := range f.tracker.ListSteps(0) {
-					actual = append(actual, clock.Step{Size: step.Size.Round(time.Second), IsLocal: step.IsLocal})
+					actual = append(actual, clock.Step{Size: step.Size.Round(time.Second), IsLocal: step.IsLocal, IsPause: step.IsPause})
 				}
 				require.Equal(t, test.expected, actual)
 			})

@@ -243,5 +243,7 @@ func (t *Tracker) addSteps(steps clock.StepList, windowStart clock.Timestamp, ex
 		return steps
 	}
 	t.config.Logger.Warn("cluster time was stepped; check the voters' clocks", "step", size)
-	return steps.AddStep(window, size)
+	steps = steps.AddStep(window, size)
+	steps[len(steps)-1].IsPause = size > 0 && t.witnesses.hasRunMeanwhile(t.config.Endpoint.GetSelf(), t.voters, size)
+	return steps
 }

@@ -1,6 +1,7 @@
 package clocksync
 
 import (
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
@@ -43,11 +44,8 @@ func (c offsetChange) matches(other offsetChange) bool {
 	return (c.size - other.size).Abs() < minStepSize/2+c.margin+other.margin
 }
 
-// measureLocalLag returns the change, if any, on which more other voters agree than have kept their offset.
-// After a reboot, a voter agrees with no other.
-func (w stepWitnesses) measureLocalLag(self id.Node, voters map[id.Node]estimate) (lag, margin time.Duration) {
-	var changes []offsetChange
-	steadyCount := 0
+// listChanges returns the changes of the other voters, and the number of those that have kept their offset.
+func (w stepWitnesses) listChanges(self id.Node, voters map[id.Node]estimate) (changes []offsetChange, steadyCount int) {
 	for name, voter := range voters {
 		rounds, exists := w[name]
 		if !exists || !voter.hasBootTime || name == self {
@@ -63,6 +61,19 @@ func (w stepWitnesses) measureLocalLag(self id.Node, voters map[id.Node]estimate
 			changes = append(changes, change)
 		}
 	}
+	return changes, steadyCount
+}
+
+// hasRunMeanwhile reports whether the monotonic clock of some voter has advanced by duration beyond the local one.
+func (w stepWitnesses) hasRunMeanwhile(self id.Node, voters map[id.Node]estimate, duration time.Duration) bool {
+	changes, _ := w.listChanges(self, voters)
+	return slices.ContainsFunc(changes, offsetChange{size: duration, margin: minStepSize}.matches)
+}
+
+// measureLocalLag returns the change, if any, on which more other voters agree than have kept their offset.
+// After a reboot, a voter agrees with no other.
+func (w stepWitnesses) measureLocalLag(self id.Node, voters map[id.Node]estimate) (lag, margin time.Duration) {
+	changes, steadyCount := w.listChanges(self, voters)
 	bestCount := max(steadyCount, 1)
 	for _, candidate := range changes {
 		count := 0

@@ -60,7 +60,7 @@ type Client struct {
 	logger   *slog.Logger
 	metrics  clientMetrics
 	waits    waitRegistry
-	ownLogs  ownLogs
+	pauses   *catalog.Collection[pauseList]
 
 	pipeline       pipeline
 	confirmations  confirmationQueue
@@ -85,7 +85,7 @@ func NewClient(config ClientConfig) *Client {
 		catalog:  config.Catalog,
 		members:  config.Members,
 		clock:    config.Clock,
-		ownLogs:  ownLogs{running: map[id.Volume]*Writer{}, stopped: map[id.Volume]uncheckedStamps{}},
+		pauses:   catalog.NewCollection[pauseList](config.Catalog, pauseCollectionName),
 		policy:   config.Policy,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metrics: clientMetrics{

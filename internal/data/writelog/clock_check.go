@@ -2,9 +2,8 @@ package writelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
@@ -13,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
 // The clocks of a paused virtual machine stand still, so its stamps are too early until it next hears the voters.
@@ -27,6 +27,12 @@ const (
 	// expiredDeadline is before every reading of cluster time.
 	expiredDeadline clock.Timestamp = 1
 )
+
+// Stamp is a reading of ClientConfig.Clock that followed the step LastStep.
+type Stamp struct {
+	Time     clock.Timestamp
+	LastStep clock.StepNumber
+}
 
 // checksStamps reports whether members check the clock that has stamped the requests appended from now on.
 func (c *Client) checksStamps() bool {
@@ -50,7 +56,7 @@ func (w *Writer) encodeRequestLocked(sent *batch) appendRequest {
 	// The hedge delay keeps a congested network from causing a second send of every batch.
 	deadline := now.Latest.Add(max(maxClockDifference, w.client.trackers[sent.getKind()].GetHedgeDelay()))
 	// The clock that took the stamps may be wrong, or was not this one. A confirmation lists its step before it ends the suspicion.
-	if w.client.clock.SuspectsStep() || len(w.client.clock.ListSteps(sent.clockStep)) > 0 {
+	if w.client.clock.SuspectsStep() || len(w.client.clock.ListSteps(sent.firstStamp.LastStep)) > 0 {
 		deadline = expiredDeadline
 	}
 	return appendRequest{parts: sent.encodeRequest(durable, deadline), sentAt: now.Earliest}
@@ -73,10 +79,7 @@ func (w *Writer) runClockChecks(ctx context.Context) {
 			w.mutex.Lock()
 			end = w.queue.next
 			w.mutex.Unlock()
-			if _, err := clock.ReadConfirmed(ctx, w.client.clock); err != nil || w.callbacks.RecordStaleStamps == nil {
-				return err
-			}
-			return w.callbacks.RecordStaleStamps(ctx)
+			return w.checkStamps(ctx)
 		})
 		if err != nil {
 			return
@@ -85,6 +88,28 @@ func (w *Writer) runClockChecks(ctx context.Context) {
 		w.retryCheckedBatches(end)
 		_ = retry.Sleep(ctx, minClockCheckInterval) // The next wait fails if ctx has ended.
 	}
+}
+
+// checkStamps makes the volume refuse the instants that the records appended so far misorder.
+func (w *Writer) checkStamps(ctx context.Context) error {
+	if _, err := clock.ReadConfirmed(ctx, w.client.clock); err != nil || w.callbacks.RecordStaleStamps == nil {
+		return err
+	}
+	return w.callbacks.RecordStaleStamps(ctx)
+}
+
+// checkStampsBeforeClose must precede the Writer's close of its active or previous segment, which no recovery seals afterwards.
+func (w *Writer) checkStampsBeforeClose(ctx context.Context) error {
+	if !w.client.checksStamps() {
+		return nil
+	}
+	return retry.UntilSuccess(ctx, func() error {
+		err := w.checkStamps(ctx)
+		if errors.Is(err, catalog.ErrNotFound) {
+			return retry.Permanent(fmt.Errorf("%w: %w", ErrFenced, err))
+		}
+		return err
+	})
 }
 
 func (w *Writer) retryCheckedBatches(end id.Sequence) {
@@ -100,71 +125,4 @@ func (w *Writer) retryCheckedBatches(end id.Sequence) {
 	}
 	w.mutex.Unlock()
 	w.sendCalls(calls)
-}
-
-// uncheckedStamps describes the records of a Writer that possibly no other machine has received.
-type uncheckedStamps struct {
-	exist bool
-	// clockStep is the last step that preceded their stamps.
-	clockStep clock.StepNumber
-}
-
-func (w *Writer) findUncheckedStampsLocked() uncheckedStamps {
-	index := slices.IndexFunc(w.queue.batches, func(queued *batch) bool { return queued.getEnd() > w.checkedEnd })
-	if index < 0 {
-		return uncheckedStamps{}
-	}
-	return uncheckedStamps{exist: true, clockStep: w.queue.batches[index].clockStep}
-}
-
-// ownLogs finds the uncheckedStamps of each volume's latest Writer on this node, also after it has stopped.
-type ownLogs struct {
-	mutex   sync.Mutex
-	running map[id.Volume]*Writer
-	stopped map[id.Volume]uncheckedStamps
-}
-
-func (l *ownLogs) addWriter(w *Writer) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.running[w.volumeID] = w
-	delete(l.stopped, w.volumeID)
-}
-
-// removeWriter requires w.mutex.
-func (l *ownLogs) removeWriter(w *Writer) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.running[w.volumeID] != w {
-		return
-	}
-	delete(l.running, w.volumeID)
-	if stamps := w.findUncheckedStampsLocked(); stamps.exist {
-		l.stopped[w.volumeID] = stamps
-	}
-}
-
-func (l *ownLogs) findUncheckedStamps(volume id.Volume) uncheckedStamps {
-	l.mutex.Lock()
-	w, stamps := l.running[volume], l.stopped[volume]
-	l.mutex.Unlock()
-	if w == nil {
-		return stamps
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.findUncheckedStampsLocked()
-}
-
-// hasWrongStamps reports whether this node may have logged records of volume locally while its clock
-// was wrong. The local member shares that clock, so it has accepted them. It may wait for the voters.
-func (c *Client) hasWrongStamps(ctx context.Context, volume id.Volume) (bool, error) {
-	stamps := c.ownLogs.findUncheckedStamps(volume)
-	if !stamps.exist {
-		return false, nil
-	}
-	if _, err := clock.ReadConfirmed(ctx, c.clock); err != nil {
-		return false, err
-	}
-	return slices.ContainsFunc(c.clock.ListSteps(stamps.clockStep), func(step clock.Step) bool { return step.IsLocal }), nil
 }

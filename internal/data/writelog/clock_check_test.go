@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/data/writelog"
 	"github.com/varve-storage/varve/internal/data/writelog/writelogtest"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
@@ -63,38 +64,11 @@ func TestStampThatPrecededACorrectionIsChecked(t *testing.T) {
 		writer := f.openWriter("node0")
 		f.getClock("node0").StandStill(time.Minute)
 		require.NoError(t, f.getClock("node0").ConfirmThrough(f.ctx, 0))
-		sequence := writer.AppendStamped(scheduling.ClassForeground, 0, []byte("a"))
+		sequence := writer.AppendStamped(scheduling.ClassForeground, writelog.Stamp{}, []byte("a"))
 		writer.Dispatch()
 		writer.waitUntilDurable(sequence)
 		require.Positive(t, writer.checkCount.Load())
 	})
-}
-
-func TestRecoveryDropsARecordThatOnlyThePausedMachineHasAccepted(t *testing.T) {
-	for name, endWriter := range map[string]func(*fixture, *testWriter){
-		"running":   func(*fixture, *testWriter) {},
-		"aborted":   func(_ *fixture, writer *testWriter) { writer.Abort() },
-		"restarted": func(f *fixture, writer *testWriter) { writer.Abort(); f.RestartNode("node0") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithNodeClocks(t, func(t *testing.T, f *fixture) {
-				writer := f.openWriter("node0")
-				writer.writeEach("a")
-				writer.isCheckFailing.Store(true)
-				f.getClock("node0").IsCutOff.Store(true)
-				f.getClock("node0").StandStill(time.Minute)
-				writer.startRequest("backdated")
-				time.Sleep(10 * time.Millisecond)
-				endWriter(f, writer)
-				f.getClock("node0").IsCutOff.Store(false)
-				for _, node := range f.Names[2:] { // The reply of node0 is among the first three.
-					f.Network.SetDelay(node, "node1", 50*time.Millisecond)
-				}
-				f.Network.SetDelay("node4", "node1", 100*time.Millisecond)
-				require.Equal(t, []string{"a"}, f.takeOver("node1"))
-			})
-		})
-	}
 }
 
 func TestStallsAndOneWrongMemberNeedNoVoter(t *testing.T) {

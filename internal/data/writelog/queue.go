@@ -42,9 +42,8 @@ type batch struct {
 	size        int
 	isContinued bool
 	// class is ClassBulk if all of the batch's requests have it.
-	class scheduling.Class
-	// clockStep is the last step of the clock that preceded the stamp of the first request.
-	clockStep clock.StepNumber
+	class      scheduling.Class
+	firstStamp Stamp
 	// isFinal means that no request may be added. A batch is final once it has been sent.
 	isFinal bool
 	// transmission is the batch's state in the active segment, if it has been sent there.
@@ -65,9 +64,9 @@ func (b *batch) getKind() batchKind {
 // encodeRequest returns the parts of an append request, without copying the payloads.
 // With a deadline, it is one of timedAppendMethods.
 func (b *batch) encodeRequest(durable position, deadline clock.Timestamp) [][]byte {
-	header := make([]byte, 0, timestampSize+appendHeaderSize)
+	header := make([]byte, 0, appendTimesSize+appendHeaderSize)
 	if deadline != 0 {
-		header = byteOrder.AppendUint64(header, uint64(deadline))
+		header = appendTimes{deadline, b.firstStamp.Time}.appendEncoding(header)
 	}
 	header = appendBatchHeader(header, durable, logstore.Batch{First: b.first, Count: uint32(len(b.payloads)), Continued: b.isContinued})
 	parts := append(make([][]byte, 0, 2+len(b.payloads)), header, b.descriptors)
@@ -81,8 +80,8 @@ type batchQueue struct {
 	lastCommit id.Sequence
 	// depthScore rises with each request that finds a long queue, and falls with any other.
 	depthScore int
-	// clockStep is that of the latest request.
-	clockStep clock.StepNumber
+	// lastStamp is that of the latest request.
+	lastStamp Stamp
 	batches   []*batch
 	// The first sentCount batches have been sent to the active segment. The first
 	// committedCount have a quorum, but belong to a request that is not yet durable.
@@ -136,7 +135,7 @@ func (q *batchQueue) addBatch() *batch {
 	if count := len(q.batches); count > 0 {
 		q.batches[count-1].isFinal = true
 	}
-	added := &batch{first: q.next, class: scheduling.ClassBulk, clockStep: q.clockStep}
+	added := &batch{first: q.next, class: scheduling.ClassBulk, firstStamp: q.lastStamp}
 	q.batches = append(q.batches, added)
 	return added
 }

@@ -68,7 +68,7 @@ func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wai
 	var segments []*sealedSegment
 	for _, segment := range listOpenSegments(volume) {
 		segments = append(segments, &sealedSegment{
-			Segment: segment, volume: volume.ID, acceptsLoss: recordLoss != nil,
+			Segment: segment, acceptsLoss: recordLoss != nil,
 			replies: map[id.Node]logstore.SealState{}, integrities: map[catalog.Member]logstore.Integrity{},
 		})
 	}
@@ -80,6 +80,9 @@ func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wai
 	})
 	defer cancel()
 	if err := c.sealSegments(memberContext, segments, wait); err != nil {
+		return volume, err
+	}
+	if err := c.storeStaleTimes(ctx, volume, segments); err != nil {
 		return volume, err
 	}
 	if err := assignRanges(segments, volume.PublishedSequence); err != nil {
@@ -172,7 +175,7 @@ func (c *Client) repeatOutdatedSeals(ctx context.Context, incomplete []sealReply
 }
 
 func (c *Client) sealMember(ctx context.Context, segment *sealedSegment, member catalog.Member, replies chan<- sealReply) {
-	request := sealRequest{Segment: segment.ID, Boot: member.Boot, Volume: segment.volume, IsSalvage: segment.acceptsLoss}
+	request := sealRequest{Segment: segment.ID, Boot: member.Boot, IsSalvage: segment.acceptsLoss}
 	reply := sealReply{segment: segment, member: member}
 	err := retry.UntilSuccess(ctx, func() (err error) {
 		reply.process = c.getRegisteredMember(member.Node)

@@ -14,7 +14,6 @@ import (
 // sealedSegment is an open segment with the seal replies received so far.
 type sealedSegment struct {
 	catalog.Segment
-	volume  id.Volume
 	replies map[id.Node]logstore.SealState
 	// integrities is by member, because a node can have two entries after renameMisdirectedMembers.
 	integrities map[catalog.Member]logstore.Integrity
@@ -136,7 +135,7 @@ func (s *sealedSegment) findUnderReplicated(from id.Sequence) id.Sequence {
 // assignRanges computes one gap-free prefix of whole requests over all segments,
 // and closes each segment around its part of it.
 func assignRanges(segments []*sealedSegment, published id.Sequence) error {
-	start := max(published+1, segments[0].First)
+	start := getRecoveryStart(segments, published)
 	end := findPrefixEnd(segments, start)
 	for _, segment := range segments {
 		if acknowledged := segment.getAcknowledged(); acknowledged >= end && !segment.acceptsLoss {
@@ -160,17 +159,26 @@ func assignRanges(segments []*sealedSegment, published id.Sequence) error {
 	return nil
 }
 
+func getRecoveryStart(segments []*sealedSegment, published id.Sequence) id.Sequence {
+	return max(published+1, segments[0].First)
+}
+
 func findPrefixEnd(segments []*sealedSegment, start id.Sequence) id.Sequence {
 	var runs []logstore.Run
 	for _, segment := range segments {
 		hasCompleteProof := segment.hasCompleteProof()
 		for _, reply := range segment.replies {
-			// The writer's own member may have records whose stamps no other machine has checked.
+			// A restarted member may have accepted stamps during a pause that it has not stored.
 			if !hasCompleteProof || reply.Integrity == logstore.IntegrityComplete {
 				runs = append(runs, reply.Runs...)
 			}
 		}
 	}
+	return findRequestEnd(runs, start)
+}
+
+// findRequestEnd returns the end of the last whole request that runs cover without a gap from start.
+func findRequestEnd(runs []logstore.Run, start id.Sequence) id.Sequence {
 	slices.SortFunc(runs, func(a, b logstore.Run) int { return cmp.Compare(a.First, b.First) })
 	gap, requestEnd := start, start
 	for _, run := range runs {

@@ -3,7 +3,6 @@ package writelog
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -42,6 +41,7 @@ type ServerConfig struct {
 type Server struct {
 	config ServerConfig
 	store  *logstore.Store
+	pauses *pauseRecorder
 	// startCommitFunc is store.StartCommit, bound once so that an append does not allocate it.
 	startCommitFunc func()
 	// sweptRestoreTime is the catalog.Restore.Time that FollowRestore has last completed.
@@ -52,7 +52,7 @@ type Server struct {
 func NewServer(config ServerConfig) *Server {
 	config.SweepInterval = cmp.Or(config.SweepInterval, defaultSweepInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{config: config, store: config.Store, startCommitFunc: config.Store.StartCommit}
+	s := &Server{config: config, store: config.Store, pauses: newPauseRecorder(config.Client), startCommitFunc: config.Store.StartCommit}
 	config.Endpoint.HandleInline(appendMethod, func(_ id.Node, message []byte, responder transport.Responder) {
 		s.storeBatch(message, responder, false)
 	})
@@ -69,14 +69,15 @@ func NewServer(config ServerConfig) *Server {
 }
 
 func (s *Server) handleTimedAppend(_ id.Node, message []byte, responder transport.Responder) {
-	switch {
-	case len(message) < timestampSize:
-		responder.Fail(fmt.Errorf("%w: length %d is below %d", errMalformed, len(message), timestampSize))
-	case s.config.Client.clock.SuspectsStep() || s.config.Client.clock.ReadInterval().Earliest > decodeTimestamp(message):
-		responder.Fail(errClockMismatch)
-	default:
-		s.storeBatch(message[timestampSize:], responder, true)
+	times, err := decodeAppendTimes(message)
+	if err == nil {
+		err = s.pauses.checkAppend(times)
 	}
+	if err != nil {
+		responder.Fail(err)
+		return
+	}
+	s.storeBatch(message[appendTimesSize:], responder, true)
 }
 
 func (s *Server) storeBatch(message []byte, responder transport.Responder, isTimed bool) {
@@ -146,15 +147,10 @@ func (s *Server) handleSeal(ctx context.Context, _ id.Node, request sealRequest)
 		return logstore.SealState{}, err
 	}
 	state, err := s.store.Seal(ctx, request.Segment, request.Boot)
-	if err != nil || state.Integrity != logstore.IntegrityComplete {
+	if err != nil || state.Integrity != logstore.IntegrityComplete || len(state.Runs) == 0 {
 		return state, err
 	}
-	// The recovery then takes a record from this member only if the others cannot prove it unacknowledged.
-	hasWrongStamps, err := s.config.Client.hasWrongStamps(ctx, request.Volume)
-	if hasWrongStamps {
-		state.Integrity = logstore.IntegrityUnknown
-	}
-	return state, err
+	return state, s.pauses.confirmAndStorePauses(ctx)
 }
 
 func (s *Server) handleRead(_ context.Context, _ id.Node, request readRequest) ([]logstore.Batch, error) {

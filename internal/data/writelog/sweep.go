@@ -13,12 +13,13 @@ import (
 // emptySegmentSweeps is the number of sweeps between catalog reads for a segment with no stored or damaged record.
 const emptySegmentSweeps = 180
 
-// Run frees the segments for which no writer sends trim or drop requests, until
-// ctx ends. It then returns nil.
+// Run frees the segments for which no writer sends trim or drop requests, and stores
+// this machine's pauses, until ctx ends. It then returns nil.
 func (s *Server) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.sweepAfterRestores(ctx) })
+	tasks.Go(func() { s.pauses.runRecorder(ctx) })
 	var unchangedSweeps map[logstore.SegmentInfo]int
 	for {
 		previous := unchangedSweeps

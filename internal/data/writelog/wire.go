@@ -44,8 +44,6 @@ type (
 	sealRequest struct {
 		Segment id.Segment
 		Boot    id.Boot
-		// Volume is zero in a request of cluster version 2.
-		Volume id.Volume `cbor:",omitempty"`
 		// IsSalvage makes a member refuse while it may still find records in a damaged file.
 		IsSalvage bool `cbor:",omitempty"`
 	}
@@ -70,6 +68,7 @@ const (
 	appendHeaderSize = positionSize + 13
 	descriptorSize   = 4
 	timestampSize    = 8
+	appendTimesSize  = 2 * timestampSize
 	continuedBit     = 1 << 31
 )
 
@@ -94,6 +93,20 @@ func decodePosition(message []byte) (position, error) {
 		return position{}, fmt.Errorf("%w: version %d, expected %d", errMalformed, message[0], wireVersion)
 	}
 	return position{id.Segment(byteOrder.Uint64(message[1:])), id.Sequence(byteOrder.Uint64(message[9:]))}, nil
+}
+
+// appendTimes starts a timed append.
+type appendTimes struct{ deadline, firstStamp clock.Timestamp }
+
+func (t appendTimes) appendEncoding(buffer []byte) []byte {
+	return byteOrder.AppendUint64(byteOrder.AppendUint64(buffer, uint64(t.deadline)), uint64(t.firstStamp))
+}
+
+func decodeAppendTimes(message []byte) (appendTimes, error) {
+	if len(message) < appendTimesSize {
+		return appendTimes{}, fmt.Errorf("%w: length %d is below %d", errMalformed, len(message), appendTimesSize)
+	}
+	return appendTimes{decodeTimestamp(message), decodeTimestamp(message[timestampSize:])}, nil
 }
 
 // appendBatchHeader encodes the part of an append request that precedes batch.Body.

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -97,7 +96,6 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 		return nil, fmt.Errorf("open log of volume %s: %w", volume.Name, err)
 	}
 	ctx, w.stopMaintenance = context.WithCancel(context.Background())
-	c.ownLogs.addWriter(w)
 	go w.runMaintenance(ctx)
 	go w.runClockChecks(ctx)
 	return w, nil
@@ -107,15 +105,17 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 // sequence. It needs at least one payload, each of at most MaxRecordSize bytes. They
 // must never change afterwards: a late send can read them even after OnDurable.
 func (w *Writer) Append(payloads ...[]byte) id.Sequence {
-	return w.AppendStamped(scheduling.ClassForeground, w.client.clock.ListSteps(0).GetLastNumber(), payloads...)
+	stamp := Stamp{LastStep: w.client.clock.ListSteps(0).GetLastNumber()}
+	stamp.Time = w.client.clock.ReadInterval().Latest
+	return w.AppendStamped(scheduling.ClassForeground, stamp, payloads...)
 }
 
-// AppendStamped is Append for a request whose stamp was read from ClientConfig.Clock after clockStep.
+// AppendStamped is Append for a request that has stamp.
 // No node takes a request of ClassBulk for a commit, however short its payloads are.
-func (w *Writer) AppendStamped(class scheduling.Class, clockStep clock.StepNumber, payloads ...[]byte) id.Sequence {
+func (w *Writer) AppendStamped(class scheduling.Class, stamp Stamp, payloads ...[]byte) id.Sequence {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.queue.clockStep = clockStep
+	w.queue.lastStamp = stamp
 	w.queue.addRequest(class, payloads)
 	return w.queue.next - 1
 }
@@ -151,6 +151,9 @@ func (w *Writer) Close(ctx context.Context) error {
 		return err
 	}
 	<-w.maintenanceDone
+	if err := w.checkStampsBeforeClose(ctx); err != nil {
+		return err
+	}
 	w.mutex.Lock()
 	end := w.queue.durable + 1
 	w.mutex.Unlock()
@@ -182,7 +185,6 @@ func (w *Writer) stopWriter(cause error) bool {
 		return false
 	}
 	w.stopErr = cause
-	w.client.ownLogs.removeWriter(w)
 	if waiters := w.confirmer.takeWaiters(func(confirmationWaiter) bool { return true }); len(waiters) > 0 {
 		go notifyWaiters(waiters, cause)
 	}

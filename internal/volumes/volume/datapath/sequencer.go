@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/bufferpool"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/data/writelog"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 	"github.com/varve-storage/varve/internal/volumes/volume/record"
 )
@@ -60,8 +61,8 @@ type sequencer struct {
 	hold  *holdKeeper
 	space *spaceGate
 	bulk  *bulkGate
-	// stampPending wakes runCommitWaiter, and stampTaken runStampWatcher.
-	stampPending, stampTaken signal
+	// stampPending wakes runCommitWaiter.
+	stampPending signal
 	// queuedBytes is the length of the writes that are admitted and not yet acknowledged.
 	queuedBytes atomic.Int64
 
@@ -89,7 +90,8 @@ func (s *sequencer) sequenceRequest(added request) {
 	}
 	transferBytes := estimateTransferMemory(added.dataBytes)
 	s.tail.addUsage(cost, added.reservedBytes-transferBytes)
-	added.lastSequence, added.reservedBytes = s.log.AppendStamped(class, s.clock.lastStep, added.payloads...), transferBytes
+	stamp := writelog.Stamp{Time: added.stamp, LastStep: s.clock.lastStep}
+	added.lastSequence, added.reservedBytes = s.log.AppendStamped(class, stamp, added.payloads...), transferBytes
 	s.space.holdUntilPublished(&added)
 	s.sequenced, s.pending = added.lastSequence, append(s.pending, added)
 	if added.isBulk {

@@ -66,7 +66,6 @@ func (c *clockState) takeBoundEvents(now clock.Timestamp) []timeindex.Event {
 func (s *sequencer) takeStamp() clock.Timestamp {
 	s.noteSteps()
 	s.clock.lastWriteStamp = s.takeBarrierStamp()
-	s.stampTaken.notify()
 	return s.lastStamp
 }
 

@@ -54,7 +54,7 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	w.admission = admissionQueue{writerCore: core, space: &w.space, tail: &w.tail, stager: &w.stager, payloads: memory.Payloads.NewAccount()}
 	w.admission.bulk.flow = config.Scheduler.NewFlow(scheduling.ClassBulk)
 	w.stager = stager{writerCore: core, sequencer: &w.sequencer, hold: &w.hold, bulk: &w.admission.bulk}
-	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, space: &w.space, bulk: &w.admission.bulk, stampPending: newSignal(), stampTaken: newSignal()}
+	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, space: &w.space, bulk: &w.admission.bulk, stampPending: newSignal()}
 	w.sequencer.clock = clockState{recordSlot: semaphore.NewWeighted(1)}
 	w.tail = logTail{writerCore: core, onFrozen: w.destager.startStores, account: memory.Tails.NewAccount(), share: newLogShare(), active: new(tail.Batch)}
 	w.tail.urgency.flow = config.Scheduler.NewFlow(scheduling.ClassDestage)
@@ -92,7 +92,6 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 	w.workers.Go(func() { w.space.loadRateHistory(volume) })
 	w.workers.Go(w.destager.runFlusher)
 	w.workers.Go(w.sequencer.runCommitWaiter)
-	w.workers.Go(w.sequencer.runStampWatcher)
 	w.workers.Go(w.hold.runHoldUpdater)
 	go func() {
 		w.destager.runPublisher()

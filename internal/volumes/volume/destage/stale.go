@@ -23,6 +23,13 @@ func (s *Service) markRecoveredStamps(ctx context.Context, volume catalog.Volume
 	if err != nil {
 		return err
 	}
+	for _, segment := range volume.Segments {
+		for _, pause := range segment.StaleTimes {
+			if pause.Overlaps(stamps) {
+				ranges = append(ranges, clock.Interval{Earliest: max(pause.Earliest, stamps.Earliest), Latest: pause.Latest})
+			}
+		}
+	}
 	return s.markAmbiguousTimes(ctx, volume.ID, ranges)
 }
 
