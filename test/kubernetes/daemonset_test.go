@@ -153,3 +153,28 @@ func TestDaemonSetsOnFailingMachines(t *testing.T) {
 	f.waitForReadyPods(map[string]int{"new": 2})
 	f.runKubectl("rollout", "status", "daemonset/varve-node", "--timeout=1m")
 }
+
+func TestChartRunsClientOnlyNodesOnTheSelectedMachines(t *testing.T) {
+	f := startDaemonFixture(t, 2, "--set=clientNodes.nodeSelector.pool=spot,clientNodes.nodeSelector.disks=none", "--set=node.extraDisks={/nvme1}")
+	for _, name := range []string{"client", "partly-labeled"} {
+		f.ApplyManifest(machineFormat, name, time.Now().Year()+2)
+		f.runKubectl("label", "node", name, "pool=spot", "disks="+map[bool]string{true: "none", false: "nvme"}[name == "client"])
+		f.runKubectl("taint", "node", name, "node.kubernetes.io/not-ready-")
+	}
+	expected := map[string][]string{
+		"node": {"a-0", "a-1", "partly-labeled"}, "client-node": {"client"},
+		"csi-node": {"a-0", "a-1", "client", "partly-labeled"}, "device-holder": {"a-0", "a-1", "client", "partly-labeled"},
+	}
+	for component, machines := range expected {
+		harness.WaitUntil(t, fmt.Sprintf("the pods of %s are on %v", component, machines), func() bool {
+			listed := f.runKubectl("get", "pods", "--selector=app.kubernetes.io/component="+component, "--output=jsonpath={..matchFields[0].values[0]}")
+			return slices.Equal(machines, slices.Sorted(slices.Values(strings.Fields(listed))))
+		})
+	}
+
+	// The node accepts the arguments, and so fails only at its join file.
+	arguments := f.getArguments("daemonset/varve-client-node", "containers[0]", "client")
+	arguments = slices.DeleteFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--zone-file") })
+	require.Contains(t, arguments, "--client-only")
+	require.Contains(t, harness.CLI{}.RequireFailure(t, 1, append(arguments, "--advertise=127.0.0.1:7400")...), "/etc/varve/node.yaml")
+}

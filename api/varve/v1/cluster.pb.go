@@ -213,8 +213,10 @@ type ClusterStatus struct {
 	// Conditions that need attention but do not reduce redundancy.
 	Warnings []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// If false, the volume totals are unknown and reported as zero.
-	CatalogAvailable  bool            `protobuf:"varint,5,opt,name=catalog_available,json=catalogAvailable,proto3" json:"catalog_available,omitempty"`
-	Nodes             []*NodeStatus   `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	CatalogAvailable bool          `protobuf:"varint,5,opt,name=catalog_available,json=catalogAvailable,proto3" json:"catalog_available,omitempty"`
+	Nodes            []*NodeStatus `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The nodes that only attach volumes. They are not in nodes, and their states do not affect healthy.
+	ClientNodes       []*NodeStatus   `protobuf:"bytes,70,rep,name=client_nodes,json=clientNodes,proto3" json:"client_nodes,omitempty"`
 	WaitingRecoveries []*RecoveryWait `protobuf:"bytes,7,rep,name=waiting_recoveries,json=waitingRecoveries,proto3" json:"waiting_recoveries,omitempty"`
 	// The command that releases all waiting recoveries. Empty if none waits, or more than two nodes are missing.
 	ReleaseCommand string `protobuf:"bytes,30,opt,name=release_command,json=releaseCommand,proto3" json:"release_command,omitempty"`
@@ -330,6 +332,13 @@ func (x *ClusterStatus) GetCatalogAvailable() bool {
 func (x *ClusterStatus) GetNodes() []*NodeStatus {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetClientNodes() []*NodeStatus {
+	if x != nil {
+		return x.ClientNodes
 	}
 	return nil
 }
@@ -1281,7 +1290,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tendpoints\x18\x06 \x03(\tR\tendpoints\x128\n" +
 	"\x18remaining_endpoint_count\x18\a \x01(\x04R\x16remainingEndpointCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xac\n" +
+	"\x10GetStatusRequest\"\xe5\n" +
 	"\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
@@ -1289,7 +1298,8 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\bproblems\x18\x03 \x03(\tR\bproblems\x12\x1a\n" +
 	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x12+\n" +
 	"\x11catalog_available\x18\x05 \x01(\bR\x10catalogAvailable\x12*\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x14.varve.v1.NodeStatusR\x05nodes\x12E\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x14.varve.v1.NodeStatusR\x05nodes\x127\n" +
+	"\fclient_nodes\x18F \x03(\v2\x14.varve.v1.NodeStatusR\vclientNodes\x12E\n" +
 	"\x12waiting_recoveries\x18\a \x03(\v2\x16.varve.v1.RecoveryWaitR\x11waitingRecoveries\x12'\n" +
 	"\x0frelease_command\x18\x1e \x01(\tR\x0ereleaseCommand\x12!\n" +
 	"\fvolume_count\x18\b \x01(\x04R\vvolumeCount\x12#\n" +
@@ -1426,35 +1436,36 @@ var file_varve_v1_cluster_proto_goTypes = []any{
 var file_varve_v1_cluster_proto_depIdxs = []int32{
 	15, // 0: varve.v1.PingResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 1: varve.v1.ClusterStatus.nodes:type_name -> varve.v1.NodeStatus
-	5,  // 2: varve.v1.ClusterStatus.waiting_recoveries:type_name -> varve.v1.RecoveryWait
-	15, // 3: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
-	16, // 4: varve.v1.ClusterStatus.unlock_delay:type_name -> google.protobuf.Duration
-	15, // 5: varve.v1.ClusterStatus.unlock_time:type_name -> google.protobuf.Timestamp
-	15, // 6: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
-	15, // 7: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
-	16, // 8: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
-	15, // 9: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
-	0,  // 10: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
-	2,  // 11: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
-	6,  // 12: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
-	8,  // 13: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
-	17, // 14: varve.v1.ClusterService.CreateCatalog:input_type -> google.protobuf.Empty
-	10, // 15: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	11, // 16: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
-	13, // 17: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
-	1,  // 18: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
-	3,  // 19: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
-	7,  // 20: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
-	9,  // 21: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
-	17, // 22: varve.v1.ClusterService.CreateCatalog:output_type -> google.protobuf.Empty
-	17, // 23: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
-	12, // 24: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
-	14, // 25: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 2: varve.v1.ClusterStatus.client_nodes:type_name -> varve.v1.NodeStatus
+	5,  // 3: varve.v1.ClusterStatus.waiting_recoveries:type_name -> varve.v1.RecoveryWait
+	15, // 4: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
+	16, // 5: varve.v1.ClusterStatus.unlock_delay:type_name -> google.protobuf.Duration
+	15, // 6: varve.v1.ClusterStatus.unlock_time:type_name -> google.protobuf.Timestamp
+	15, // 7: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
+	15, // 8: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
+	16, // 9: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
+	15, // 10: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
+	0,  // 11: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
+	2,  // 12: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
+	6,  // 13: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
+	8,  // 14: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
+	17, // 15: varve.v1.ClusterService.CreateCatalog:input_type -> google.protobuf.Empty
+	10, // 16: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	11, // 17: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
+	13, // 18: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
+	1,  // 19: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
+	3,  // 20: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
+	7,  // 21: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
+	9,  // 22: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
+	17, // 23: varve.v1.ClusterService.CreateCatalog:output_type -> google.protobuf.Empty
+	17, // 24: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
+	12, // 25: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
+	14, // 26: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_cluster_proto_init() }

@@ -20,7 +20,7 @@ credentials:
 
 logLevel: info
 
-# Every selected machine runs a Varve node and the driver's node service. Only those can mount volumes.
+# Every selected machine runs a storage node and the driver's node service. Only those, and the machines of clientNodes, can mount volumes.
 nodeSelector:
   kubernetes.io/os: linux
 # The pods of each machine also tolerate every NoExecute taint.
@@ -46,6 +46,15 @@ node:
   minReadySeconds: 30
   resources:
     requests: {cpu: 250m, memory: 1Gi}
+
+# Machines with all these labels run a client-only node instead, which stores nothing, so an autoscaler can end them at any time.
+# Drain a storage node with `varve node remove` before you give its machine the labels.
+clientNodes:
+  nodeSelector: {}
+  dataDirectory: /var/lib/varve-client
+  extraArguments: []
+  resources:
+    requests: {cpu: 100m, memory: 512Mi}
 
 # Drains and updates of the nodes wait until the next stop is safe. Without this, replacing machines can lose data.
 guard:

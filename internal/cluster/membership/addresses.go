@@ -2,11 +2,11 @@ package membership
 
 import "slices"
 
-// ListActiveAddresses returns the distinct addresses of the active nodes: first the
+// ListActiveAddresses returns the distinct addresses of the active storage nodes: first the
 // voters that are up, then the other nodes that are up, then those that are down.
 func (s *Snapshot) ListActiveAddresses() []string {
 	var voters, running, stopped []string
-	for _, node := range s.nodes {
+	for _, node := range s.nodes[:s.storageCount] {
 		switch {
 		case node.State != Active:
 		case !node.Up:
@@ -26,9 +26,9 @@ func (s *Snapshot) ListActiveAddresses() []string {
 	return addresses
 }
 
-// SelectActiveAddresses returns the elements of addresses that an active node has.
+// SelectActiveAddresses returns the elements of addresses that an active storage node has.
 func (s *Snapshot) SelectActiveAddresses(addresses []string) []string {
 	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-		return !slices.ContainsFunc(s.nodes, func(node Node) bool { return node.State == Active && node.Address == address })
+		return !slices.ContainsFunc(s.nodes[:s.storageCount], func(node Node) bool { return node.State == Active && node.Address == address })
 	})
 }

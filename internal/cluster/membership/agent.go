@@ -46,7 +46,7 @@ var (
 
 // AgentConfig configures NewAgent.
 type AgentConfig struct {
-	// Self supplies Name, Address, Zone, Directory, Boot and CapacityBytes.
+	// Self supplies Name, Address, Zone, Directory, Boot, CapacityBytes and IsClientOnly.
 	// MaxClusterVersion defaults to version.MaxCluster.
 	Self    Node
 	Catalog *catalog.Catalog
@@ -181,6 +181,9 @@ func (a *Agent) runUntilError(ctx context.Context) error {
 	group.Go(func() error { return a.watchRestores(ctx) })
 	group.Go(func() error { return a.saveChanges(ctx) })
 	group.Go(func() error { return a.maintainClusterVersion(ctx) })
+	if !a.config.Self.IsClientOnly {
+		group.Go(func() error { return a.removeVanishedClients(ctx) })
+	}
 	if a.config.Endpoint != nil {
 		group.Go(func() error { return a.monitorConnectivity(ctx) })
 	}
@@ -222,7 +225,7 @@ func (a *Agent) watchNodes(ctx context.Context, needsLivenessRestore chan<- stru
 			isRegistered = true
 			close(a.registered)
 		}
-		_ = retry.Sleep(ctx, (time.Duration(snapshot.CountNodes()) * publishIntervalPerNode).Truncate(publishIntervalStep)) // Watch checks ctx.
+		_ = retry.Sleep(ctx, (time.Duration(len(snapshot.nodes)) * publishIntervalPerNode).Truncate(publishIntervalStep)) // Watch checks ctx.
 	})
 	return cmp.Or(context.Cause(ctx), err)
 }
@@ -237,7 +240,7 @@ func buildSnapshot(records map[string]catalog.Record[nodeRecord], previous *Snap
 		value := record.Value
 		node := Node{
 			Name: id.Node(name), Address: value.Address, Zone: value.Zone, Boot: value.Boot, Directory: value.Directory,
-			Voter: value.Voter, State: value.State, CapacityBytes: value.CapacityBytes,
+			Voter: value.Voter, State: value.State, CapacityBytes: value.CapacityBytes, IsClientOnly: value.IsClientOnly,
 			Up: records[livenessKeyPrefix+name].Value.Boot == value.Boot && value.State != Destroyed,
 		}
 		node.MaxClusterVersion = getMaxClusterVersion(records, name)

@@ -31,11 +31,16 @@ type testAgent struct {
 
 // startAgent must run in a synctest bubble. It returns when all agents are idle.
 func startAgent(t *testing.T, store *catalogtest.Store, name id.Node, address, directory string, locks ...membership.LockID) *testAgent {
+	return startAgentOfNode(t, store, membership.Node{Name: name, Address: address}, directory, locks...)
+}
+
+func startAgentOfNode(t *testing.T, store *catalogtest.Store, self membership.Node, directory string, locks ...membership.LockID) *testAgent {
 	ctx, stop := context.WithCancel(t.Context())
 	a := &testAgent{boot: id.NewRandom[id.Boot](), store: store, stop: stop, result: make(chan error, 1)}
 	var err error
+	self.Boot = a.boot
 	a.Agent, err = membership.NewAgent(membership.AgentConfig{
-		Self: membership.Node{Name: name, Address: address, Boot: a.boot}, Catalog: catalog.New(store),
+		Self: self, Catalog: catalog.New(store),
 		Directory: directory, Locks: locks, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

@@ -3,10 +3,12 @@ package membership
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
@@ -35,6 +37,8 @@ const (
 	claimPending
 	// claimUnlisted means that the cached view lists this node, but the catalog does not.
 	claimUnlisted
+	// claimPostponed means that the cluster version is too low for this client-only node.
+	claimPostponed
 )
 
 // registerNode makes this process the owner of the node's name, unless its predecessor still runs.
@@ -57,6 +61,11 @@ func (a *Agent) registerNode(ctx context.Context) error {
 			if err := a.checkNotRemoved(ctx); err != nil {
 				return err
 			}
+		case outcome == claimPostponed:
+			a.claimLog.Do(func() {
+				a.config.Logger.Warn("a client-only node waits until all storage nodes run release 0.3.0 or later")
+			})
+			startTime, waited = time.Now(), 0
 		case outcome == claimPending:
 			pendingFor += claimInterval
 		case isFinalClaim || outcome == claimUnsupported && waited >= nameConflictTimeout:
@@ -76,7 +85,8 @@ func (a *Agent) claimName(tx *catalog.Transaction, hasClaimExpired bool) (claimO
 	self := a.config.Self
 	node, isListed, nodeErr := a.records.Read(tx, nodeKeyPrefix+string(self.Name))
 	liveness, isUp, livenessErr := a.records.Read(tx, livenessKeyPrefix+string(self.Name))
-	if err := errors.Join(nodeErr, livenessErr); err != nil {
+	clusterVersion, versionErr := tx.ReadClusterVersion()
+	if err := errors.Join(nodeErr, livenessErr, versionErr); err != nil {
 		return claimPending, node.Value, err
 	}
 	isClaimPending := liveness.Value.Claimant == self.Boot
@@ -84,7 +94,11 @@ func (a *Agent) claimName(tx *catalog.Transaction, hasClaimExpired bool) (claimO
 		slices.ContainsFunc(liveness.Value.Locks, func(lock LockID) bool { return slices.Contains(a.config.Locks, lock) })
 	cached, isCached := a.GetSnapshot().GetNode(self.Name)
 	switch {
-	case !isListed && isCached && cached.Directory == self.Directory && cached.State != Destroyed:
+	case self.IsClientOnly && isListed && !node.Value.IsClientOnly:
+		return claimPending, node.Value, fmt.Errorf("%s: %w: a storage node has it; choose another name, or drain that node with `varve node remove`", self.Name, ErrNameInUse)
+	case self.IsClientOnly && clusterVersion < version.Cluster3:
+		return claimPostponed, node.Value, nil
+	case !self.IsClientOnly && !isListed && isCached && cached.Directory == self.Directory && cached.State != Destroyed:
 		return claimUnlisted, node.Value, nil
 	case !isUp || hasExited || isClaimPending && hasClaimExpired:
 		return claimAccepted, node.Value, a.writeRegistration(tx, node.Value)
@@ -116,12 +130,13 @@ func (a *Agent) checkNotRemoved(ctx context.Context) error {
 
 func (a *Agent) writeRegistration(tx *catalog.Transaction, record nodeRecord) error {
 	self := a.config.Self
-	wasRemoved := record.State == Destroyed || record.Boot == 0 && a.hasJoinedBefore // A drain deletes the record.
+	wasRemoved := !self.IsClientOnly && (record.State == Destroyed || record.Boot == 0 && a.hasJoinedBefore) // A drain deletes the record.
 	record.Boot, record.Directory, record.Address = self.Boot, self.Directory, self.Address
 	record.Zone, record.CapacityBytes, record.StoreFailed = self.Zone, self.CapacityBytes, false
-	if record.State == Destroyed {
+	if record.State == Destroyed || record.IsClientOnly {
 		record.State = Active
 	}
+	record.IsClientOnly = self.IsClientOnly
 	if wasRemoved {
 		if err := catalog.RequestErasure(0)(tx); err != nil { // Erasures have completed without this node.
 			return err

@@ -75,13 +75,13 @@ func (a *Agent) probePeers(ctx context.Context, previousCounts map[id.Boot]int) 
 	return counts
 }
 
-// selectProbedPeers returns the successors of this node, and the nodes to which a probe or any connection has failed.
+// selectProbedPeers returns, of the storage nodes, the successors of this node and those to which a probe or any connection has failed.
 func (a *Agent) selectProbedPeers(failureCounts map[id.Boot]int) (peers []Node) {
 	snapshot, connectErrors := a.GetSnapshot(), a.config.Endpoint.ListConnectErrors()
 	selfIndex := snapshot.indexes[a.config.Self.Name]
-	for offset := 1; offset < len(snapshot.nodes) && len(peers) < maxUnreachableCount; offset++ {
-		node := snapshot.nodes[(selfIndex+offset)%len(snapshot.nodes)]
-		if node.Up && (len(peers) < probedSuccessorCount || failureCounts[node.Boot] > 0 || connectErrors[node.Name] != nil) {
+	for offset := 1; offset <= snapshot.storageCount && len(peers) < maxUnreachableCount; offset++ {
+		node := snapshot.nodes[(selfIndex+offset)%snapshot.storageCount]
+		if node.Up && node.Name != a.config.Self.Name && (len(peers) < probedSuccessorCount || failureCounts[node.Boot] > 0 || connectErrors[node.Name] != nil) {
 			peers = append(peers, node)
 		}
 	}
@@ -104,8 +104,8 @@ func (a *Agent) reportUnreachable(ctx context.Context, unreachable []id.Boot, aw
 }
 
 // markPartlyConnected attributes each broken link between nodes that are up to the end with more broken
-// links, or to both. It also marks the nodes that await their clocks.
-// The other nodes then all reach each other. If there would be none, it marks no node.
+// links, or to both, or to a client-only end. It also marks the nodes that await their clocks.
+// The other storage nodes then all reach each other. If there would be none, it marks no storage node.
 func markPartlyConnected(nodes []Node, records map[string]catalog.Record[nodeRecord]) {
 	indexes := map[id.Boot]int{}
 	for index, node := range nodes {
@@ -118,7 +118,11 @@ func markPartlyConnected(nodes []Node, records map[string]catalog.Record[nodeRec
 		for _, boot := range records[livenessKeyPrefix+string(nodes[reporter].Name)].Value.Unreachable {
 			if peer, isUp := indexes[boot]; isUp {
 				nodes[reporter].UnreachableCount++
-				brokenLinks[[2]int{min(reporter, peer), max(reporter, peer)}] = true
+				if nodes[reporter].IsClientOnly {
+					nodes[reporter].IsPartlyConnected = true
+				} else {
+					brokenLinks[[2]int{min(reporter, peer), max(reporter, peer)}] = true
+				}
 			}
 		}
 	}
@@ -127,8 +131,12 @@ func markPartlyConnected(nodes []Node, records map[string]catalog.Record[nodeRec
 		linkCounts[ends[1]]++
 	}
 	marked := map[int]bool{}
+	storageCount := 0
 	for _, index := range indexes {
-		if records[livenessKeyPrefix+string(nodes[index].Name)].Value.AwaitsClock {
+		awaitsClock := records[livenessKeyPrefix+string(nodes[index].Name)].Value.AwaitsClock
+		if nodes[index].IsClientOnly {
+			nodes[index].IsPartlyConnected = nodes[index].IsPartlyConnected || awaitsClock
+		} else if storageCount++; awaitsClock {
 			marked[index] = true
 		}
 	}
@@ -140,6 +148,6 @@ func markPartlyConnected(nodes []Node, records map[string]catalog.Record[nodeRec
 		}
 	}
 	for index := range marked {
-		nodes[index].IsPartlyConnected = len(marked) < len(indexes)
+		nodes[index].IsPartlyConnected = len(marked) < storageCount
 	}
 }

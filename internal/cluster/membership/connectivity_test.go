@@ -25,6 +25,7 @@ func TestPartlyConnectedNodeStaysUpButOwnsNothing(t *testing.T) {
 	}{
 		"one node":  {[][2]id.Node{{"n4", "n1"}, {"n4", "n2"}, {"n4", "n3"}}, allNodes[:4]},
 		"one link":  {[][2]id.Node{{"n3", "n4"}}, allNodes[:3]},
+		"clients":   {[][2]id.Node{{"client-0", "n1"}, {"client-1", "n1"}, {"client-0", "n2"}}, allNodes},
 		"all nodes": {[][2]id.Node{{"n0", "n1"}, {"n1", "n2"}, {"n2", "n3"}, {"n3", "n4"}, {"n4", "n0"}}, allNodes},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -32,9 +33,9 @@ func TestPartlyConnectedNodeStaysUpButOwnsNothing(t *testing.T) {
 				t.Cleanup(func() { time.Sleep(time.Minute) }) // The bubble must outlive the timers of the connections.
 				store, network := startMonitoredStore(t), transporttest.NewNetwork(t)
 				var agent *membership.Agent
-				for index, node := range allNodes {
+				for index, node := range append([]id.Node{"client-0", "client-1"}, allNodes...) {
 					started, err := membership.NewAgent(membership.AgentConfig{
-						Self:    membership.Node{Name: node, Address: fmt.Sprint("host-", index), Boot: id.NewRandom[id.Boot](), Directory: id.NewRandom[id.Directory]()},
+						Self:    membership.Node{Name: node, Address: fmt.Sprint("host-", index), Boot: id.NewRandom[id.Boot](), Directory: id.NewRandom[id.Directory](), IsClientOnly: index < 2},
 						Catalog: catalog.New(store.NewClient()), Directory: t.TempDir(), Endpoint: network.AddEndpoint(node), Logger: slog.New(slog.DiscardHandler),
 					})
 					require.NoError(t, err)

@@ -48,6 +48,30 @@ func (r *Registry) ChangeState(ctx context.Context, name id.Node, expected, next
 	}, options...)
 }
 
+// ErrHasAttachments means that a node cannot be removed because volumes are attached to it.
+var ErrHasAttachments = errors.New("detach them or attach them elsewhere first")
+
+// BeginDrain leaves the node draining and without attachments, which no attach can then add.
+// It changes nothing if an option fails, or if it returns ErrHasAttachments.
+func (r *Registry) BeginDrain(ctx context.Context, name id.Node, options ...catalog.Option) error {
+	checkDetached := func(*catalog.Transaction) error {
+		attached, err := r.catalog.ListAttachments(ctx, name)
+		if err != nil || len(attached) == 0 {
+			return err
+		}
+		return fmt.Errorf("node %s has %d attached volumes, among them %q; %w", name, len(attached), attached[0].Name, ErrHasAttachments)
+	}
+	if err := r.ChangeState(ctx, name, Active, Draining, append(options, checkDetached)...); err != nil {
+		return err
+	}
+	// A list is no condition of a transaction, so an attach may have committed in between.
+	refusal := checkDetached(nil)
+	if !errors.Is(refusal, ErrHasAttachments) {
+		return refusal
+	}
+	return cmp.Or(r.ChangeState(ctx, name, Draining, Active), refusal)
+}
+
 // ReadSnapshot returns the nodes as of a linearizable read. A View can be arbitrarily old.
 func (r *Registry) ReadSnapshot(ctx context.Context) (*Snapshot, error) {
 	listed, err := r.records.List(ctx, "")

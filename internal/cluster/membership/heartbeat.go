@@ -30,7 +30,7 @@ func (a *Agent) sendHeartbeats(ctx context.Context) (err error) {
 // writeLivenessRecord also rejects a pending claim to the node's name.
 func (a *Agent) writeLivenessRecord(tx *catalog.Transaction) error {
 	self := a.config.Self
-	return a.records.Write(tx, livenessKeyPrefix+string(self.Name), nodeRecord{Boot: self.Boot, Locks: a.config.Locks, RejectsClaims: true})
+	return a.records.Write(tx, livenessKeyPrefix+string(self.Name), nodeRecord{Boot: self.Boot, IsClientOnly: self.IsClientOnly, Locks: a.config.Locks, RejectsClaims: true})
 }
 
 // restoreLivenessRecord writes the record again if it has expired or has a claimant.

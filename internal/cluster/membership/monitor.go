@@ -43,7 +43,7 @@ type Monitor struct {
 type monitoredProcess struct {
 	name id.Node
 	// hasRecord means that the catalog has the liveness record of this process.
-	hasRecord                bool
+	hasRecord, isClientOnly  bool
 	lastHeartbeat, lateUntil time.Duration
 	// expiryCount is reset at lateUntil.
 	expiryCount int
@@ -89,7 +89,7 @@ func (m *Monitor) updateProcesses(records map[string]catalog.Record[nodeRecord])
 	for key, record := range records {
 		process := m.processes[record.Value.Boot]
 		if process == nil {
-			process = &monitoredProcess{name: id.Node(strings.TrimPrefix(key, livenessKeyPrefix))}
+			process = &monitoredProcess{name: id.Node(strings.TrimPrefix(key, livenessKeyPrefix)), isClientOnly: record.Value.IsClientOnly}
 			m.processes[record.Value.Boot] = process
 		}
 		if !process.hasRecord {
@@ -116,7 +116,9 @@ func (m *Monitor) findSilentProcesses() map[catalog.Member]time.Duration {
 		}
 		switch {
 		case m.now < process.lateUntil:
-			lateCount++
+			if !process.isClientOnly { // An autoscaler ends many of those at once.
+				lateCount++
+			}
 		case process.hasRecord:
 			process.expiryCount = 0
 		default:

@@ -37,6 +37,8 @@ type nodeRecord struct {
 	State         State        `cbor:",omitempty"`
 	CapacityBytes uint64       `cbor:",omitempty"`
 	StoreFailed   bool         `cbor:",omitempty"`
+	// IsClientOnly is also set in the liveness record.
+	IsClientOnly bool `cbor:",omitempty"`
 
 	ClusterVersion version.Cluster `cbor:",omitempty"`
 
@@ -109,7 +111,7 @@ func (r *Registry) RemoveNode(ctx context.Context, name id.Node, options ...cata
 		if record.Value.Voter {
 			return fmt.Errorf("remove %s: %w", name, ErrStillVoter)
 		}
-		if err != nil || !exists {
+		if err != nil || !exists || record.Value.IsClientOnly { // No restore adds a client-only node again.
 			return err
 		}
 		return r.records.Write(tx, removalKeyPrefix+string(name), nodeRecord{Boot: record.Value.Boot})

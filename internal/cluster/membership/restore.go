@@ -11,7 +11,7 @@ import (
 // addNodesToRestoredCatalog records as down the nodes of the view that a restored catalog lacks, once per restore.
 // Until they register, they may acknowledge writes of the lost catalog, and may store the only copies of blocks.
 func (a *Agent) addNodesToRestoredCatalog(ctx context.Context) error {
-	nodes := a.GetSnapshot().nodes
+	nodes := a.GetSnapshot().ListNodes()
 	restore, err := a.catalog.GetRestore(ctx)
 	if err != nil || restore.Time == 0 || int64(restore.Time) == a.restoreTime.Load() {
 		return err
@@ -60,7 +60,7 @@ func (a *Agent) watchRestores(ctx context.Context) error {
 // recoverDroppedNodes distinguishes a restore from a removal if records lacks a node of previous.
 // isOutdated means that the catalog has such a node again.
 func (a *Agent) recoverDroppedNodes(ctx context.Context, previous *Snapshot, records map[string]catalog.Record[nodeRecord]) (isOutdated bool, _ error) {
-	for _, node := range previous.nodes {
+	for _, node := range previous.ListNodes() {
 		if _, exists := records[nodeKeyPrefix+string(node.Name)]; exists {
 			continue
 		}

@@ -75,6 +75,8 @@ type Node struct {
 	IsPartlyConnected bool `cbor:",omitempty"`
 	// UnreachableCount is the number of nodes that are up and that this one reports as unreachable.
 	UnreachableCount int `cbor:",omitempty"`
+	// IsClientOnly means that the node attaches volumes, but stores no block, log or vote, and coordinates nothing.
+	IsClientOnly bool `cbor:",omitempty"`
 }
 
 // IsStoreUp reports whether the node is up and its block store is available.
@@ -90,8 +92,10 @@ type View interface {
 
 // Snapshot is the membership at one instant.
 type Snapshot struct {
-	nodes   []Node
-	indexes map[id.Node]int
+	// nodes starts with storageCount storage nodes, which the client-only ones follow.
+	nodes        []Node
+	storageCount int
+	indexes      map[id.Node]int
 
 	clusterVersion version.Cluster
 }
@@ -99,14 +103,23 @@ type Snapshot struct {
 // NewSnapshot returns a snapshot of a copy of nodes, at version.MaxCluster.
 func NewSnapshot(nodes []Node) *Snapshot {
 	s := &Snapshot{nodes: slices.Clone(nodes), indexes: make(map[id.Node]int, len(nodes)), clusterVersion: version.MaxCluster}
-	slices.SortFunc(s.nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(s.nodes, func(a, b Node) int {
+		if a.IsClientOnly == b.IsClientOnly {
+			return cmp.Compare(a.Name, b.Name)
+		} else if a.IsClientOnly {
+			return 1
+		}
+		return -1
+	})
 	for index, node := range s.nodes {
-		s.indexes[node.Name] = index
+		if s.indexes[node.Name] = index; !node.IsClientOnly {
+			s.storageCount++
+		}
 	}
 	return s
 }
 
-// GetNode returns the node called name.
+// GetNode returns the storage or client-only node called name.
 func (s *Snapshot) GetNode(name id.Node) (node Node, exists bool) {
 	index, exists := s.indexes[name]
 	if !exists {
@@ -115,11 +128,17 @@ func (s *Snapshot) GetNode(name id.Node) (node Node, exists bool) {
 	return s.nodes[index], true
 }
 
-// ListNodes returns a copy of all nodes, in any state, sorted by name.
-func (s *Snapshot) ListNodes() []Node { return slices.Clone(s.nodes) }
+// ListNodes returns a copy of the storage nodes, in any state, sorted by name.
+func (s *Snapshot) ListNodes() []Node { return slices.Clone(s.nodes[:s.storageCount]) }
+
+// ListClientNodes is ListNodes for the client-only nodes.
+func (s *Snapshot) ListClientNodes() []Node { return slices.Clone(s.nodes[s.storageCount:]) }
+
+// ListAllNodes returns ListNodes followed by ListClientNodes.
+func (s *Snapshot) ListAllNodes() []Node { return slices.Clone(s.nodes) }
 
 // CountNodes returns the length of ListNodes.
-func (s *Snapshot) CountNodes() int { return len(s.nodes) }
+func (s *Snapshot) CountNodes() int { return s.storageCount }
 
 // ListVoters returns the sorted names of the voters that are not destroyed.
 func (s *Snapshot) ListVoters() []id.Node {
@@ -132,17 +151,17 @@ func (s *Snapshot) ListVoters() []id.Node {
 	return voters
 }
 
-// CanOwnWork reports whether SelectOwner may return the node. A call to an owner must end once
+// CanOwnWork reports whether SelectOwner may return the node, if it is a storage node. A call to an owner must end once
 // that is false, because a partly connected node still answers probes while it waits for others.
 func (n Node) CanOwnWork() bool { return n.Up && !n.IsPartlyConnected }
 
-// SelectOwner assigns key to one of the nodes that are up and not partly connected, by rendezvous hashing.
+// SelectOwner assigns key to one of the storage nodes that are up and not partly connected, by rendezvous hashing.
 // It returns the empty name if no node is up.
 func (s *Snapshot) SelectOwner(key uint64) id.Node {
 	var owner id.Node
 	var highestScore uint64
 	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), key)
-	for _, node := range s.nodes {
+	for _, node := range s.nodes[:s.storageCount] {
 		if !node.CanOwnWork() {
 			continue
 		}

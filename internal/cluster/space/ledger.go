@@ -36,7 +36,7 @@ var errTooFewReports = errors.New("no majority of the nodes has reported its spa
 
 // report is what a node sends to the ledger.
 type report struct {
-	// Measurement is nil while the node's block store is unavailable.
+	// Measurement is nil while the node's block store is unavailable, and on a client-only node.
 	Measurement *Measurement
 	Used, Limit Amount
 	// StoredBytes have entered the pool since the previous report.
@@ -80,8 +80,9 @@ type ledger struct {
 
 // capacity is the result of the nodes' measurements.
 type capacity struct {
-	expiry                     time.Time
-	upCount                    int64
+	expiry time.Time
+	// upCount counts the storage nodes, and accountCount the client-only ones too.
+	upCount, accountCount      int64
 	headroomBytes, storedBytes int64
 	usableShare                float64
 	// memberLogBytes is what the members of a typical segment can hold.
@@ -110,7 +111,7 @@ func (l *ledger) answerReport(now time.Time, members *membership.Snapshot, table
 	} else if l.capacity.headroomBytes > l.capacity.upCount*ampleBytesPerNode && !result.Level.IsNearlyFull() {
 		result.Interval = slowInterval
 	}
-	result.Interval = max(result.Interval, time.Duration(l.capacity.upCount)*intervalPerNode)
+	result.Interval = max(result.Interval, time.Duration(l.capacity.accountCount)*intervalPerNode)
 	if expiry := now.Add(result.Interval / 2); isExpired || expiry.Before(l.capacity.expiry) {
 		l.capacity.expiry = expiry
 	}
@@ -135,12 +136,18 @@ func (l *ledger) updateCapacity(now time.Time, members *membership.Snapshot, tab
 		return now.Sub(entry.time) > reportLifetime || !node.Up && now.Sub(entry.time) > slowInterval
 	})
 	updated := capacity{storedTotal: l.storedTotal}
-	for _, node := range members.ListNodes() {
+	reportingCount := int64(len(l.entries))
+	for _, node := range members.ListAllNodes() {
+		if node.IsClientOnly && l.entries[node.Name] != nil {
+			reportingCount--
+		}
 		if node.Up {
-			updated.upCount++
+			if updated.accountCount++; !node.IsClientOnly {
+				updated.upCount++
+			}
 		}
 	}
-	updated.upCount = max(updated.upCount, int64(len(l.entries)))
+	updated.upCount, updated.accountCount = max(updated.upCount, reportingCount), max(updated.accountCount, int64(len(l.entries)))
 	var poolSizes, logSizes []int64
 	for _, entry := range l.entries {
 		if measured := entry.Measurement; measured != nil {
@@ -191,7 +198,7 @@ func (l *ledger) computeLevel() Level {
 	level := Level{IsKnown: true, CapacityBytes: c.storedBytes + c.headroomBytes, FreeBytes: c.headroomBytes, UsableShare: c.usableShare}
 	if c.headroomBytes >= minFreeBytes {
 		level.MaxWriteBytes = min(c.headroomBytes/poolSlackDivisor, c.memberLogBytes)
-		level.NodeShareBytes = min(c.headroomBytes/poolSlackDivisor, c.getTotalLogBytes()) / c.upCount
+		level.NodeShareBytes = min(c.headroomBytes/poolSlackDivisor, c.getTotalLogBytes()) / c.accountCount
 	}
 	return level
 }
@@ -207,8 +214,8 @@ func (l *ledger) computeLimit(own *ledgerEntry) Amount {
 		PoolBytes: max(0, c.headroomBytes-(l.storedTotal-c.storedTotal)) / poolSlackDivisor,
 		LogBytes:  c.getTotalLogBytes(),
 	}
-	share := Amount{total.PoolBytes / idleShareDivisor / c.upCount, total.LogBytes / idleShareDivisor / c.upCount}
-	silentCount := max(0, c.upCount-int64(len(l.entries)))
+	share := Amount{total.PoolBytes / idleShareDivisor / c.accountCount, total.LogBytes / idleShareDivisor / c.accountCount}
+	silentCount := max(0, c.accountCount-int64(len(l.entries)))
 	held := Amount{silentCount * share.PoolBytes, silentCount * share.LogBytes}
 	for _, entry := range l.entries {
 		if entry == own {

@@ -93,6 +93,9 @@ func (s *Service) renewLimits(ctx context.Context, measured *Measurement) time.D
 	sent := account.takeReport()
 	sent.Measurement = measured
 	level := account.GetLevel()
+	if self, _ := members.GetNode(s.config.Endpoint.GetSelf()); self.IsClientOnly { // It has no disk of its own to judge by.
+		measured = &Measurement{Free: newAmount(level.NodeShareBytes)}
+	}
 	hasAmpleSpace := measured != nil && measured.Free.PoolBytes > ampleBytesPerNode && !level.IsNearlyFull()
 	local := computeLocalGrant(measured, level)
 	if hasAmpleSpace { // A lower limit would stop a busy node until it has destaged.

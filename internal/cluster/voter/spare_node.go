@@ -25,11 +25,11 @@ func (s *survey) listSilentSpareMembers() []member {
 	return slices.DeleteFunc(s.newest.listVoters(), func(m member) bool { return s.findSpareNode(m) == "" || s.getPhase(m) != PhaseDestroyed })
 }
 
-// registerSpareNode offers this node, unless it is a member or is draining, for the voter that plan lacks.
+// registerSpareNode offers this node, unless it is a member, draining or client-only, for the voter that plan lacks.
 // All spare nodes select the same voter, and the last registration fences the others.
 func (s *supervisor) registerSpareNode(result *survey, plan coldStart) {
 	self, isListed := s.getNodes().GetNode(s.config.Self.Name)
-	if plan.vacantVoter != 0 && !result.newest.hasNode(s.config.Self.Name) && (!isListed || self.State != membership.Draining) && !s.isInFencedBackoff() {
+	if plan.vacantVoter != 0 && !s.config.Self.IsClientOnly && !result.newest.hasNode(s.config.Self.Name) && (!isListed || self.State != membership.Draining) && !s.isInFencedBackoff() {
 		s.registerProcess(plan.vacantVoter, s.getProcess())
 	}
 }

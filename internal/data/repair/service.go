@@ -72,6 +72,8 @@ type Config struct {
 	Server   *pool.Server
 	Client   *pool.Client
 	Index    *timeindex.Store
+	// IsClientOnly means that this node stores nothing. It only follows the pool's state, and reports its late puts.
+	IsClientOnly bool
 	// BytesPerSecond limits what this node copies while it serves foreground
 	// requests. An idle node copies idleRateFactor times as fast.
 	BytesPerSecond int
@@ -166,12 +168,16 @@ func NewService(config Config) *Service {
 func (s *Service) Run(ctx context.Context) error {
 	defer s.stop()
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{
+	tasks := []func(context.Context) error{
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
 		s.diskLosses.watchRecord, s.resolveDiskLosses, s.maintainSerial,
 		s.watchRecount, s.driveRecount, s.notifySuccessors, s.queryStaleClients,
-	} {
+	}
+	if s.config.IsClientOnly {
+		tasks = []func(context.Context) error{s.runTasks, s.watchDamage, s.diskLosses.watchRecord, s.watchRecount, s.notifySuccessors}
+	}
+	for _, run := range tasks {
 		group.Go(func() error { return run(groupContext) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {

@@ -23,7 +23,7 @@ type staleClients struct {
 
 func newStaleClients(first *view, self id.Node) staleClients {
 	clients := staleClients{boots: map[id.Node]id.Boot{}}
-	for _, node := range first.members.ListNodes() {
+	for _, node := range first.members.ListAllNodes() {
 		_, isListed := first.table.FindNode(node.Name)
 		if node.Name != self && (node.Up || isListed) {
 			clients.boots[node.Name] = node.Boot

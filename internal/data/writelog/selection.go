@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
@@ -61,7 +63,10 @@ func rankCandidates(snapshot *membership.Snapshot, self id.Node) []id.Node {
 	}
 	var eligible, others []candidate
 	ring := buildRing(snapshot)
-	start := max(0, slices.IndexFunc(ring, func(node membership.Node) bool { return node.Name == self }))
+	start := slices.IndexFunc(ring, func(node membership.Node) bool { return node.Name == self })
+	if start < 0 { // Client-only nodes spread over the ring.
+		start = int(xxhash.Sum64String(string(self)) % uint64(max(len(ring), 1)))
+	}
 	ring = slices.Concat(ring[start:], ring[:start])
 	for _, node := range ring {
 		if isEligible(node) {

@@ -32,7 +32,7 @@ var errorCodes = []struct {
 	{codes.Aborted, []error{volume.ErrPreconditionFailed, catalog.ErrSuperseded, catalog.ErrGroupAborted}},
 	{codes.PermissionDenied, []error{volume.ErrShortensRetention, volume.ErrDestroysInstant}},
 	{codes.FailedPrecondition, []error{
-		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, voter.ErrRunning,
+		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, membership.ErrHasAttachments, voter.ErrRunning,
 		voter.ErrCreationRefused,
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed,
 		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,

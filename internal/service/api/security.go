@@ -82,11 +82,11 @@ func (s *securityService) ListAuditRecords(ctx context.Context, request *varvev1
 	}
 	query := auditQuery{Before: cmp.Or(parseTimestamp(request.Before), math.MaxInt64), Limit: int(request.Limit)}
 	response := &varvev1.ListAuditRecordsResponse{}
-	for nodes := range slices.Chunk(s.Members.GetSnapshot().ListNodes(), broadcastConcurrency) {
+	for nodes := range slices.Chunk(s.Members.GetSnapshot().ListAllNodes(), broadcastConcurrency) {
 		recordsByNode := CallNodes[auditQuery, []*varvev1.AuditRecord](ctx, s.Endpoint, nodes, listAuditMethod, query, auditQueryTimeout)
 		for _, node := range nodes {
 			records, hasAnswered := recordsByNode[node.Name]
-			if !hasAnswered {
+			if !hasAnswered && (node.Up || !node.IsClientOnly) {
 				response.UnreachableNodes = append(response.UnreachableNodes, string(node.Name))
 			}
 			response.Records = append(response.Records, records...)

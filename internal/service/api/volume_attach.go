@@ -69,7 +69,7 @@ func (s *volumeService) selectNode(ctx context.Context, request *varvev1.AttachV
 	callerIP := getHost(getCaller(ctx).address)
 	var selected id.Node
 	var localNodes []id.Node
-	for _, node := range s.Members.GetSnapshot().ListNodes() {
+	for _, node := range s.Members.GetSnapshot().ListAllNodes() {
 		host := getHost(node.Address)
 		if !node.Up || node.State != membership.Active || host != callerIP && !strings.EqualFold(host, request.ClientHost) {
 			continue

@@ -59,7 +59,7 @@ func (s *directorySet) saveClusterVersion(clusterVersion version.Cluster) (err e
 func addVersionStatus(status *varvev1.ClusterStatus, members *membership.Snapshot) {
 	current := members.GetClusterVersion()
 	status.ClusterVersion = uint64(current)
-	for _, node := range status.Nodes {
+	for _, node := range slices.Concat(status.Nodes, status.ClientNodes) {
 		member, _ := members.GetNode(id.Node(node.Name))
 		node.MaxClusterVersion = uint64(member.MaxClusterVersion)
 	}

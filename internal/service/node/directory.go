@@ -43,7 +43,7 @@ func (p *process) claimDirectories() (err error) {
 	set := &directorySet{logger: p.logger}
 	p.directories = set
 	expected := directoryIdentity{
-		LayoutVersion: int(version.Cluster1), Cluster: p.join.Cluster, Issuer: p.credential.Load().identity.Issuer, Node: p.self.Name,
+		LayoutVersion: int(version.Cluster1), Cluster: p.join.Cluster, Issuer: p.credential.Load().identity.Issuer, Node: p.self.Name, IsClientOnly: p.self.IsClientOnly,
 	}
 	if set.data, err = p.claimDirectory(p.options.DataDirectory, expected); err != nil {
 		return fmt.Errorf("data directory %s: %w", p.options.DataDirectory, err)

@@ -36,9 +36,10 @@ type directoryIdentity struct {
 	LayoutVersion int
 	Cluster       string
 	// Issuer tells apart clusters of the same name.
-	Issuer      string
-	Node        id.Node
-	IsExtraDisk bool
+	Issuer       string
+	Node         id.Node
+	IsExtraDisk  bool
+	IsClientOnly bool `cbor:",omitempty"`
 	// Catalog is empty until the node has joined one. Release 0.1.0 stores neither it nor Directory.
 	Catalog   id.Catalog   `cbor:",omitempty"`
 	Directory id.Directory `cbor:",omitempty"`
@@ -117,6 +118,8 @@ func compareIdentities(stored, expected directoryIdentity) error {
 		return fmt.Errorf("it belongs to another cluster, named %q; use that cluster's join file, or an empty directory", stored.Cluster)
 	case stored.Node != expected.Node:
 		return fmt.Errorf("it belongs to node %q, not %q; pass --name %s, or use an empty directory", stored.Node, expected.Node, stored.Node)
+	case stored.IsClientOnly != expected.IsClientOnly:
+		return fmt.Errorf("it was used with --client-only=%t; pass that, or use an empty directory", stored.IsClientOnly)
 	case stored.IsExtraDisk != expected.IsExtraDisk:
 		return errors.New("--data-dir and --extra-disk are swapped; give each the directory that it had before")
 	default:

@@ -19,7 +19,7 @@ const joinCheckDelayPerNode = 50 * time.Millisecond
 // openJoinGate keeps /readyz failing on a node that started without blocks, until it has seen the cluster healthy or empty once.
 // Automation that replaces machines waits for the new one before it ends the next. Nothing in the cluster reads /readyz.
 func (p *process) openJoinGate() error {
-	if p.options.MetricsAddress == "" {
+	if p.options.MetricsAddress == "" || p.self.IsClientOnly {
 		return nil
 	}
 	marker := catalog.CacheFile{FS: p.environment.FS, Path: p.getDataPath(joinMarkerName)}

@@ -62,6 +62,8 @@ type Options struct {
 	CapacityBytes uint64
 	// KeepFreePercent is blockstore.Config.KeepFreePercent.
 	KeepFreePercent uint64
+	// IsClientOnly makes the node attach volumes, but store no block, log or vote.
+	IsClientOnly bool
 	// StaysRemoved makes a drained node idle after a restart, instead of joining again.
 	StaysRemoved bool
 	// RepairBitsPerSecond limits repair beside foreground requests. Zero selects the default.
@@ -211,9 +213,12 @@ func newProcess(options Options) (*process, error) {
 		options:     options,
 		environment: cmp.Or(options.Environment, newSystemEnvironment()),
 		join:        join,
-		self:        membership.Node{Name: options.Name, Address: options.AdvertiseAddress, Zone: options.Zone, Boot: id.NewRandom[id.Boot]()},
+		self:        membership.Node{Name: options.Name, Address: options.AdvertiseAddress, Zone: options.Zone, IsClientOnly: options.IsClientOnly, Boot: id.NewRandom[id.Boot]()},
 		logger:      cmp.Or(options.Logger, slog.Default()).With("node", options.Name),
 		registry:    prometheus.NewRegistry(),
+	}
+	if err := checkClientAddress(options, join); err != nil {
+		return nil, err
 	}
 	p.scheduler = scheduling.NewScheduler(p.registry)
 	p.self.MaxClusterVersion = cmp.Or(p.environment.MaxClusterVersion, version.MaxCluster)
@@ -233,7 +238,7 @@ func (o *Options) Normalize() (err error) {
 	if o.Zone != "" {
 		err = id.ValidateName(o.Zone)
 	}
-	return errors.Join(id.ValidateName(string(o.Name)), err, o.LogSendPolicy.Validate(), validateMemoryLimit(o.MemoryLimitBytes))
+	return errors.Join(id.ValidateName(string(o.Name)), err, o.normalizeClientOnly(), o.LogSendPolicy.Validate(), validateMemoryLimit(o.MemoryLimitBytes))
 }
 
 // openComponents constructs everything from local state. It waits for no other node.
@@ -278,7 +283,11 @@ func (p *process) startComponents(ctx context.Context) error {
 	p.startSpace()
 	p.startVolumes()
 	p.startMoves()
-	p.startTask("garbage collector", p.collector.Run)
+	if p.self.IsClientOnly {
+		p.startTask("cache erasure", p.clearCacheAtEachCollection)
+	} else {
+		p.startTask("garbage collector", p.collector.Run)
+	}
 	p.startJoinGate()
 	p.isStarted.Store(true)
 	p.logger.Info("node is ready")

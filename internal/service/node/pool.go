@@ -33,7 +33,9 @@ func (p *process) openBlockStore() (err error) {
 		return err
 	}
 	p.addCleanup(p.blocks.Close)
-	p.self.CapacityBytes = measurePlacementCapacity(p.environment.FS, directories, p.options.CapacityBytes)
+	if !p.self.IsClientOnly {
+		p.self.CapacityBytes = measurePlacementCapacity(p.environment.FS, directories, p.options.CapacityBytes)
+	}
 	return nil
 }
 

@@ -44,7 +44,7 @@ func (p *process) findUnreachablePeers(ctx context.Context, requester id.Node) m
 func (o *observation) addReachability(status *varvev1.ClusterStatus, node membership.Node) bool {
 	causes := map[id.Node]string{}
 	for caller, report := range o.reports {
-		if cause, exists := report.UnreachablePeers[node.Name]; exists {
+		if cause, exists := report.UnreachablePeers[node.Name]; exists && !o.isClientOnly(caller) {
 			causes[caller] = cause
 		}
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +26,9 @@ func (s *clusterService) RemoveNode(ctx context.Context, request *varvev1.Remove
 	remove := s.drainNode
 	if request.Destroyed {
 		remove = s.declareDestroyed
+	}
+	if node, _ := s.members.GetSnapshot().GetNode(id.Node(request.Node)); node.IsClientOnly {
+		remove = func(ctx context.Context, _ id.Node) error { return s.removeClientNode(ctx, node) }
 	}
 	err := remove(ctx, id.Node(request.Node))
 	if errors.Is(err, catalog.ErrNotFound) {
@@ -173,30 +175,7 @@ func beginDrain(ctx context.Context, metadata *catalog.Catalog, members *members
 		return catalog.ErrNotFound
 	}
 	registry := membership.NewRegistry(metadata)
-	checkRemovable := func(tx *catalog.Transaction) error {
-		if err := checkRemainingNodes(tx, registry, members, name); err != nil {
-			return err
-		}
-		return checkHasNoAttachment(ctx, metadata, name)
-	}
-	if err := registry.ChangeState(ctx, name, membership.Active, membership.Draining, checkRemovable); err != nil {
-		return err
-	}
-	// A list is no condition of a transaction, so an attach may have committed in between.
-	refusal := checkHasNoAttachment(ctx, metadata, name)
-	if status.Code(refusal) != codes.FailedPrecondition {
-		return refusal
-	}
-	return cmp.Or(registry.ChangeState(ctx, name, membership.Draining, membership.Active), refusal)
-}
-
-func checkHasNoAttachment(ctx context.Context, metadata *catalog.Catalog, name id.Node) error {
-	attached, err := metadata.ListAttachments(ctx, name)
-	if err != nil || len(attached) == 0 {
-		return err
-	}
-	return status.Errorf(codes.FailedPrecondition,
-		"node %s has %d attached volumes, among them %q; detach them or attach them elsewhere first", name, len(attached), attached[0].Name)
+	return registry.BeginDrain(ctx, name, func(tx *catalog.Transaction) error { return checkRemainingNodes(tx, registry, members, name) })
 }
 
 // checkRemainingNodes reads the states in tx, so that concurrent drains cannot count each other's nodes.

@@ -105,7 +105,7 @@ func TestDeclarationAppliesToTheCurrentProcessUnderAnOutdatedView(t *testing.T) 
 			runBriefly(agent)
 		}
 		service := &clusterService{process: &process{
-			self: membership.Node{Name: "n0"}, members: outdated, voters: silentVoters{}, endpoint: transporttest.NewNetwork(t).AddEndpoint("n0"),
+			self: membership.Node{Name: "n0"}, catalog: metadata, members: outdated, voters: silentVoters{}, endpoint: transporttest.NewNetwork(t).AddEndpoint("n0"),
 			readiness: &readinessProbe{readCatalog: func(context.Context) error { return nil }},
 		}}
 		require.NoError(t, service.declareDestroyed(t.Context(), "n1"))

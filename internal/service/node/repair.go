@@ -22,6 +22,7 @@ func (p *process) openRepair() error {
 			return p.moves.Gateway.ListAbsentAtSources(ctx, imports, hashes)
 		},
 		ScrubLog: p.logServer.ScrubFiles, PublishDirectWrites: p.publishDirectWrites, Scheduler: p.scheduler,
+		IsClientOnly:   p.self.IsClientOnly,
 		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
 	}))
 	if loss := p.earlyLoss.Load(); loss != nil {

@@ -98,7 +98,9 @@ func (p *process) buildReport() report {
 		result.Problems = append(result.Problems, *problem)
 	}
 	p.reportBlockedLogs(&result)
-	p.reportBlockStore(&result)
+	if !p.self.IsClientOnly {
+		p.reportBlockStore(&result)
+	}
 	p.reportDisplacedReplicas(&result)
 	p.reportSpace(&result)
 	if err := reportResourceUsage(&result); err != nil {
@@ -156,7 +158,7 @@ func reportResourceUsage(result *report) error {
 
 func (s *clusterService) ListCredentialHolders(ctx context.Context, serial string) []id.Node {
 	var holders []id.Node
-	for name, report := range s.collectReports(ctx, s.members.GetSnapshot().ListNodes()) {
+	for name, report := range s.collectReports(ctx, s.members.GetSnapshot().ListAllNodes()) {
 		if report.CredentialSerial == serial {
 			holders = append(holders, name)
 		}

@@ -61,6 +61,9 @@ func (p *process) trackDraining(ctx context.Context) error {
 // A node that was stopped or cut off during its drain has never seen itself as draining.
 func (p *process) recordRemoval() error {
 	_, isListed := p.members.GetSnapshot().GetNode(p.self.Name)
+	if p.self.IsClientOnly { // The error makes a supervisor start it again.
+		return errors.New("the cluster has removed this client-only node while it was cut off; it joins again at its next start")
+	}
 	if !p.options.StaysRemoved || isListed && !p.isDraining.Load() {
 		return nil
 	}

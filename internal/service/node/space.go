@@ -34,6 +34,9 @@ func (p *process) openSpace() error {
 
 func (p *process) startSpace() {
 	p.startTask("space reports", p.space.Run)
+	if p.self.IsClientOnly {
+		return
+	}
 	p.startTask("spare packs", func(ctx context.Context) (err error) {
 		for ; err == nil; err = retry.SleepAligned(ctx, sparePackInterval) {
 			p.diskCache.ReleaseSpace()
@@ -46,7 +49,7 @@ func (p *process) startSpace() {
 // measureSpace also passes the log its share of the disk.
 func (p *process) measureSpace() *space.Measurement {
 	shared, err := p.blocks.MeasureSharedSpace(uint64(p.logStore.GetUsage().FileBytes))
-	if err != nil {
+	if err != nil || p.self.IsClientOnly {
 		return nil
 	}
 	return &space.Measurement{

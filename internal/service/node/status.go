@@ -31,9 +31,9 @@ const (
 
 // observation is everything that a cluster status is computed from.
 type observation struct {
-	self    id.Node
-	nodes   []membership.Node
-	reports map[id.Node]report
+	self               id.Node
+	nodes, clientNodes []membership.Node
+	reports            map[id.Node]report
 	// connectErrors are those of self.
 	connectErrors map[id.Node]error
 	voters        voter.Status
@@ -61,8 +61,8 @@ func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequ
 
 func (s *clusterService) observeCluster(ctx context.Context) *observation {
 	members := s.members.GetSnapshot()
-	o := &observation{self: s.self.Name, nodes: members.ListNodes()}
-	if _, isListed := members.GetNode(s.self.Name); !isListed {
+	o := &observation{self: s.self.Name, nodes: members.ListNodes(), clientNodes: members.ListClientNodes()}
+	if _, isListed := members.GetNode(s.self.Name); !isListed && !s.self.IsClientOnly {
 		self := s.self
 		self.Voter = slices.Contains(s.voters.ListAddresses(), self.Address)
 		o.nodes = append(o.nodes, self)
@@ -71,7 +71,7 @@ func (s *clusterService) observeCluster(ctx context.Context) *observation {
 	defer queries.Wait()
 	queries.Go(func() { o.pool = s.repair.Load().GetClusterStatus(ctx) })
 	queries.Go(func() {
-		o.reports = s.collectReports(ctx, o.nodes)
+		o.reports = s.collectReports(ctx, slices.Concat(o.nodes, o.listRunningClients()))
 		o.connectErrors = s.endpoint.ListConnectErrors()
 	})
 	queries.Go(func() {
@@ -107,6 +107,9 @@ func (o *observation) computeStatus() *varvev1.ClusterStatus {
 	for _, node := range o.nodes {
 		o.addNodeStatus(status, node)
 	}
+	for _, node := range o.clientNodes {
+		o.addClientStatus(status, node)
+	}
 	o.addSpaceStatus(status)
 	o.addPoolStatus(status)
 	o.addVolumeStatus(status)
@@ -138,20 +141,26 @@ func (o *observation) addCatalogStatus(status *varvev1.ClusterStatus) {
 	}
 }
 
-func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membership.Node) {
+func (o *observation) describeNode(node membership.Node) *varvev1.NodeStatus {
 	report, hasAnswered := o.reports[node.Name]
 	if !hasAnswered && o.volumes != nil {
 		report.WriterCount = o.volumes.AttachmentCounts[node.Name]
 	}
 	// Without the catalog, only the voters know the new address of a node.
 	state := getNodeState(node, report, hasAnswered || slices.Contains(o.voters.Answering, node.Name))
-	status.Nodes = append(status.Nodes, &varvev1.NodeStatus{
+	return &varvev1.NodeStatus{
 		Name: string(node.Name), State: state, Address: node.Address, Zone: node.Zone, Voter: node.Voter,
 		Version: report.Version, CapacityBytes: report.CapacityBytes, PhysicalBytes: report.FileBytes,
 		AttachedVolumeCount: uint64(report.WriterCount), ConnectionCount: uint64(report.ConnectionCount),
 		CpuSeconds: report.CPUSeconds, ResidentBytes: uint64(report.ResidentBytes),
 		CredentialExpiryTime: api.FormatTimestamp(report.CredentialExpiry),
-	})
+	}
+}
+
+func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membership.Node) {
+	described, report := o.describeNode(node), o.reports[node.Name]
+	state := described.State
+	status.Nodes = append(status.Nodes, described)
 	status.PhysicalBytes += report.FileBytes
 	isUnreachable := o.addReachability(status, node)
 	switch {
@@ -171,17 +180,22 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 		addFinding(&status.Problems, "node %s: its credential expired at %s, so new connections to and from it fail; "+
 			"install a join file from `varve credential rotate --join FILE`, and send the node SIGHUP", node.Name, expiry.Time().Format(time.RFC3339))
 	}
+	o.addReportedFindings(status, node.Name)
+}
+
+func (o *observation) addReportedFindings(status *varvev1.ClusterStatus, name id.Node) {
+	report := o.reports[name]
 	for _, problem := range report.Problems {
-		addFinding(&status.Problems, "node %s: %s", node.Name, problem)
+		addFinding(&status.Problems, "node %s: %s", name, problem)
 	}
 	for _, warning := range report.Warnings {
-		addFinding(&status.Warnings, "node %s: %s", node.Name, warning)
+		addFinding(&status.Warnings, "node %s: %s", name, warning)
 	}
 	if len(report.EncryptedVolumes) > len(status.PossiblyEncryptedVolumes) { // Two nodes scan for a moment after a failover.
 		status.PossiblyEncryptedVolumes = report.EncryptedVolumes
 	}
 	for _, wait := range report.Waits {
-		o.addLogWait(status, node.Name, wait)
+		o.addLogWait(status, name, wait)
 	}
 }
 

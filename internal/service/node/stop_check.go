@@ -16,7 +16,7 @@ import (
 // CheckStop relies on the answers of the nodes, so one that has just vanished counts before its liveness timeout.
 func (s *clusterService) CheckStop(ctx context.Context, request *varvev1.CheckStopRequest) (*varvev1.CheckStopResponse, error) {
 	observed := s.observeCluster(ctx)
-	names, err := selectStoppingNodes(observed.nodes, request)
+	names, err := selectStoppingNodes(slices.Concat(observed.nodes, observed.clientNodes), request)
 	if err != nil && observed.volumes != nil { // Without the catalog, the list of nodes may be incomplete.
 		return nil, err
 	}

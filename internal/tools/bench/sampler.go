@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,7 @@ func NewStatusSampler(cluster varvev1.ClusterServiceClient) Sampler {
 	return func(ctx context.Context) (map[string]Metrics, error) {
 		status, err := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
 		samples := map[string]Metrics{}
-		for _, node := range status.GetNodes() {
+		for _, node := range slices.Concat(status.GetNodes(), status.GetClientNodes()) {
 			samples[node.Name] = Metrics{MetricCPUSeconds: node.CpuSeconds}
 		}
 		return samples, err

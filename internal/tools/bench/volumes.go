@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -26,7 +27,7 @@ func ListLocalNodes(ctx context.Context, cluster varvev1.ClusterServiceClient) (
 		return nil, err
 	}
 	var nodes []string
-	for _, node := range clusterStatus.Nodes {
+	for _, node := range slices.Concat(clusterStatus.Nodes, clusterStatus.ClientNodes) {
 		if node.State == "up" && IsLocalAddress(node.Address) {
 			nodes = append(nodes, node.Name)
 		}

@@ -68,6 +68,12 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, node.Address, cmp.Or(node.Zone, "-"), formatBoolean(node.Voter), usage)
 	}
+	if len(status.ClientNodes) > 0 {
+		fmt.Fprintln(w, "\nCLIENT-ONLY NODE\tSTATE\tADDRESS\tZONE\tATTACHED")
+	}
+	for _, node := range status.ClientNodes {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\n", node.Name, node.State, node.Address, cmp.Or(node.Zone, "-"), node.AttachedVolumeCount)
+	}
 	printList(w, "Problems", status.Problems)
 	printList(w, "Warnings", status.Warnings)
 }

@@ -95,6 +95,7 @@ func newDevUpCommand(app *application) *cobra.Command {
 	flags.addFlags(command, "5m")
 	command.Flags().StringSliceVar(&options.ClusterNames, "clusters", nil, "comma-separated cluster `NAMES` (default a)")
 	command.Flags().IntVar(&options.NodeCount, "nodes", 0, "nodes per cluster; a larger `COUNT` than before adds nodes (default 5)")
+	command.Flags().IntVar(&options.ClientNodeCount, "client-nodes", 0, "client-only nodes per cluster; a larger `COUNT` than before adds nodes")
 	command.Flags().IntVar(&options.PartitionCount, "partitions", 0, "partition `COUNT` of a new cluster (default 32 per node, at least 256)")
 	addRateFlag(command, &options.WAN.BitsPerSecond, "wan-rate", "", "bandwidth of the emulated link between each pair of clusters, and the budget of their moves")
 	addDurationFlag(command, &options.WAN.RoundTrip, "wan-rtt", "", "round trip of the emulated link between each pair of clusters")

@@ -89,6 +89,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 			return err
 		})
 	flags.Uint64Var(&options.KeepFreePercent, "keep-free-percent", 0, "`PERCENT` of the data directory's file system that the block pool leaves free")
+	flags.BoolVar(&options.IsClientOnly, "client-only", false, "attach volumes, but store no block, log or vote; such a node may come and go without \"node remove\"")
 	flags.BoolVar(&options.StaysRemoved, "stay-removed", false, "after \"node remove\", idle at the next start instead of joining again")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which nodes and clients reach this node")
 	flags.StringVar(&options.ListenAddress, "listen", "", "`HOST:PORT` to bind (default: the advertised port)")

@@ -2,6 +2,7 @@ package csi
 
 import (
 	"context"
+	"slices"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/tools/csi/kubernetes"
@@ -44,6 +45,9 @@ func (d *driver) deletePodIfDead(ctx context.Context, pod *kubernetes.Pod) error
 
 // canUpdateWithout reports whether the named node is gone, and the cluster tolerates the restart of another.
 func canUpdateWithout(cluster *varvev1.ClusterStatus, name string) bool {
+	if slices.ContainsFunc(cluster.ClientNodes, func(node *varvev1.NodeStatus) bool { return node.Name == name && node.State != "down" }) {
+		return false
+	}
 	absentCount := 0
 	for _, node := range cluster.Nodes {
 		if node.Name == name && node.State != "down" && node.State != "destroyed" {

@@ -43,6 +43,8 @@ type Options struct {
 	ClusterNames []string
 	// NodeCount is the number of nodes per cluster. A larger number than before adds nodes.
 	NodeCount int
+	// ClientNodeCount is the same for client-only nodes.
+	ClientNodeCount int
 	// PartitionCount is the size of the placement table. It applies only to a new directory.
 	PartitionCount int
 	// NodeArguments are appended to every `varve node run` command.
@@ -56,21 +58,23 @@ type Node struct {
 	Cluster        string  `json:"cluster"`
 	Name           id.Node `json:"name"`
 	Voter          bool    `json:"voter"`
+	IsClientOnly   bool    `json:"client_only,omitempty"`
 	Address        string  `json:"address"`
 	MetricsAddress string  `json:"metrics_address"`
 }
 
 // manifest is the content of dev.yaml.
 type manifest struct {
-	FormatVersion  int       `json:"format_version"`
-	ClusterNames   []string  `json:"clusters"`
-	NodeCount      int       `json:"node_count"`
-	PartitionCount int       `json:"partition_count"`
-	NodeArguments  []string  `json:"node_arguments,omitempty"`
-	Nodes          []Node    `json:"nodes"`
-	WAN            wan.Shape `json:"wan,omitzero"`
-	Links          []link    `json:"links,omitempty"`
-	IsPaired       bool      `json:"paired,omitempty"`
+	FormatVersion   int       `json:"format_version"`
+	ClusterNames    []string  `json:"clusters"`
+	NodeCount       int       `json:"node_count"`
+	ClientNodeCount int       `json:"client_node_count,omitempty"`
+	PartitionCount  int       `json:"partition_count"`
+	NodeArguments   []string  `json:"node_arguments,omitempty"`
+	Nodes           []Node    `json:"nodes"`
+	WAN             wan.Shape `json:"wan,omitzero"`
+	Links           []link    `json:"links,omitempty"`
+	IsPaired        bool      `json:"paired,omitempty"`
 }
 
 // Environment is a directory with one or more local clusters.
@@ -91,6 +95,9 @@ func (o Options) Validate() error {
 	}
 	if limit := maxTotalNodeCount / max(len(o.ClusterNames), 1); o.NodeCount != 0 && (o.NodeCount < config.VoterCount || o.NodeCount > limit) {
 		return fmt.Errorf("node count %d is not between %d (the number of voters) and %d", o.NodeCount, config.VoterCount, limit)
+	}
+	if limit := maxTotalNodeCount / max(len(o.ClusterNames), 1); o.ClientNodeCount < 0 || o.ClientNodeCount > limit {
+		return fmt.Errorf("client-only node count %d is not between 0 and %d", o.ClientNodeCount, limit)
 	}
 	if rate := o.WAN.BitsPerSecond; rate != 0 && (rate < migration.MinBitsPerSecond || rate > migration.MaxBitsPerSecond) || o.WAN.RoundTrip > maxRoundTrip {
 		return fmt.Errorf("a link needs a rate between 1Mbit and 10Tbit and a round trip of at most %s, not %d bits per second and %s", maxRoundTrip, rate, o.WAN.RoundTrip)
@@ -193,20 +200,24 @@ func (e *Environment) applyOptions(options Options) error {
 	if len(options.NodeArguments) > 0 {
 		m.NodeArguments = options.NodeArguments
 	}
-	addresses, err := allocateAddresses(2 * (nodeCount - m.NodeCount) * len(m.ClusterNames))
+	var added []Node
+	for _, cluster := range m.ClusterNames {
+		for index := m.NodeCount; index < nodeCount; index++ {
+			added = append(added, Node{Cluster: cluster, Name: formatNodeName(cluster, index), Voter: index < config.VoterCount})
+		}
+		for index := m.ClientNodeCount; index < options.ClientNodeCount; index++ {
+			added = append(added, Node{Cluster: cluster, Name: formatNodeName(cluster+".client", index), IsClientOnly: true})
+		}
+	}
+	addresses, err := allocateAddresses(2 * len(added))
 	if err != nil {
 		return err
 	}
-	for _, cluster := range m.ClusterNames {
-		for index := m.NodeCount; index < nodeCount; index++ {
-			m.Nodes = append(m.Nodes, Node{
-				Cluster: cluster, Name: formatNodeName(cluster, index), Voter: index < config.VoterCount,
-				Address: addresses[0], MetricsAddress: addresses[1],
-			})
-			addresses = addresses[2:]
-		}
+	for index, node := range added {
+		node.Address, node.MetricsAddress = addresses[2*index], addresses[2*index+1]
+		m.Nodes = append(m.Nodes, node)
 	}
-	m.NodeCount = nodeCount
+	m.NodeCount, m.ClientNodeCount = nodeCount, max(m.ClientNodeCount, options.ClientNodeCount)
 	return e.applyLinkOptions(options)
 }
 

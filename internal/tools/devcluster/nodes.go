@@ -258,7 +258,7 @@ func (e *Environment) buildArguments(node Node) []string {
 	if node.isLink() {
 		return []string{"dev", "link", "--dir", e.directory, "--timeout", "0", string(node.Name)}
 	}
-	return append([]string{
+	arguments := []string{
 		"node", "run",
 		"--name", string(node.Name),
 		"--join", e.getJoinPath(node),
@@ -266,7 +266,11 @@ func (e *Environment) buildArguments(node Node) []string {
 		"--advertise", node.Address,
 		"--listen", node.Address,
 		"--metrics-address", node.MetricsAddress,
-	}, e.manifest.NodeArguments...)
+	}
+	if node.IsClientOnly {
+		arguments = append(arguments, "--client-only")
+	}
+	return append(arguments, e.manifest.NodeArguments...)
 }
 
 func (e *Environment) getJoinPath(node Node) string {

@@ -58,9 +58,15 @@ type Status struct {
 		Name  string `json:"name"`
 		State string `json:"state"`
 	} `json:"nodes"`
-	LogicalBytes  uint64 `json:"logical_bytes"`
-	UniqueBytes   uint64 `json:"unique_bytes"`
-	PhysicalBytes uint64 `json:"physical_bytes"`
+	ClientNodes []struct {
+		Name  string `json:"name"`
+		State string `json:"state"`
+	} `json:"client_nodes"`
+	Warnings         []string `json:"warnings"`
+	PlacementVersion uint64   `json:"placement_version"`
+	LogicalBytes     uint64   `json:"logical_bytes"`
+	UniqueBytes      uint64   `json:"unique_bytes"`
+	PhysicalBytes    uint64   `json:"physical_bytes"`
 }
 
 // StartCluster runs `varve dev up --detach` with additional arguments. When the test ends,

@@ -12,15 +12,33 @@ namespace: {{ (first .).Release.Namespace }}
 labels: {{- include "varve.selectorLabels" . | nindent 2 }}
 {{- end }}
 
-{{- define "varve.podSettings" -}}
-nodeSelector: {{ toJson .Values.nodeSelector }}
-imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+{{/* The result is a node selector term that requires all labels of a map. */}}
+{{- define "varve.requireLabels" -}}
+{matchExpressions: [{{ range $key, $value := . }}{key: {{ quote $key }}, operator: In, values: [{{ quote $value }}]}, {{ end }}]}
 {{- end }}
 
-{{/* An evicted pod needs the node, the holder and the driver of its machine until it has unmounted its volumes. */}}
+{{/* The second element selects the machines: "node" for storage nodes, "client-node" for client-only ones, or "all". */}}
 {{- define "varve.daemonPodSettings" -}}
-{{ include "varve.podSettings" . }}
-tolerations: {{ append (.Values.tolerations | default list) (dict "operator" "Exists" "effect" "NoExecute") | toJson }}
+{{- $values := (first .).Values }}
+{{- $clientLabels := dig "clientNodes" "nodeSelector" dict $values.AsMap }}
+{{- $affinity := "affinity: {nodeAffinity: {requiredDuringSchedulingIgnoredDuringExecution: {nodeSelectorTerms: [%s]}}}" -}}
+{{- if not $clientLabels -}}
+nodeSelector: {{ toJson $values.nodeSelector }}
+{{- else if eq (last .) "client-node" -}}
+nodeSelector: {{ toJson $clientLabels }}
+{{- else if eq (last .) "node" -}}
+{{- $terms := list }}
+{{- range $key, $value := $clientLabels }}
+{{- $terms = append $terms (printf "{matchExpressions: [{key: %s, operator: NotIn, values: [%s]}]}" (quote $key) (quote $value)) }}
+{{- end -}}
+nodeSelector: {{ toJson $values.nodeSelector }}
+{{ printf $affinity (join ", " $terms) }}
+{{- else if $values.nodeSelector -}}
+{{ printf $affinity (printf "%s, %s" (include "varve.requireLabels" $values.nodeSelector) (include "varve.requireLabels" $clientLabels)) }}
+{{- end }}
+imagePullSecrets: {{ toJson $values.imagePullSecrets }}
+{{- /* An evicted pod needs the node, the holder and the driver of its machine until it has unmounted its volumes. */}}
+tolerations: {{ append ($values.tolerations | default list) (dict "operator" "Exists" "effect" "NoExecute") | toJson }}
 {{- end }}
 
 {{- define "varve.credentialVolume" -}}

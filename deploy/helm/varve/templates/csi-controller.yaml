@@ -13,7 +13,8 @@ spec:
     metadata:
       labels: {{- include "varve.selectorLabels" (list . "csi-controller") | nindent 8 }}
     spec:
-      {{- include "varve.podSettings" . | nindent 6 }}
+      nodeSelector: {{ toJson .Values.nodeSelector }}
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       tolerations: {{ toJson .Values.tolerations }}
       priorityClassName: system-cluster-critical
       serviceAccountName: {{ .Release.Name }}-csi-controller
@@ -35,7 +36,7 @@ spec:
             - --takeover-delay={{ .Values.driver.takeoverDelay }}
             - --restart-timeout={{ .Values.driver.restartTimeout }}
             - --daemon-namespace={{ .Release.Namespace }}
-            - --daemon-selector=app.kubernetes.io/name=varve,app.kubernetes.io/instance={{ .Release.Name }},app.kubernetes.io/component in (node,csi-node)
+            - --daemon-selector=app.kubernetes.io/name=varve,app.kubernetes.io/instance={{ .Release.Name }},app.kubernetes.io/component in (node,client-node,csi-node)
             {{- if include "varve.hasGuard" . }}
             - --guard-daemonset={{ .Release.Name }}-node
             {{- end }}

@@ -11,7 +11,7 @@ spec:
     metadata:
       labels: {{- include "varve.selectorLabels" (list . "device-holder") | nindent 8 }}
     spec:
-      {{- include "varve.daemonPodSettings" . | nindent 6 }}
+      {{- include "varve.daemonPodSettings" (list . "all") | nindent 6 }}
       priorityClassName: system-node-critical
       automountServiceAccountToken: false
       hostNetwork: true

@@ -9,7 +9,7 @@ template:
   metadata:
     labels: {{- include "varve.selectorLabels" (list . "node-guard") | nindent 6 }}
   spec:
-    {{- include "varve.daemonPodSettings" . | nindent 4 }}
+    {{- include "varve.daemonPodSettings" (list . "node") | nindent 4 }}
     priorityClassName: system-node-critical
     automountServiceAccountToken: false
     enableServiceLinks: false

@@ -1,11 +1,24 @@
+{{- include "varve.nodeDaemonSet" (list . "node") }}
+{{- if dig "clientNodes" "nodeSelector" dict .Values.AsMap }}
+---
+{{ include "varve.nodeDaemonSet" (list . "client-node") }}
+{{- end }}
+
+{{- define "varve.nodeDaemonSet" -}}
+{{- $component := last . }}
+{{- $isClient := eq $component "client-node" }}
+{{- with first . }}
+{{- $settings := ternary .Values.clientNodes .Values.node $isClient -}}
 apiVersion: apps/v1
 kind: DaemonSet
-metadata: {{- include "varve.metadata" (list . "node") | nindent 2 }}
+metadata: {{- include "varve.metadata" (list . $component) | nindent 2 }}
 spec:
   selector:
-    matchLabels: {{- include "varve.selectorLabels" (list . "node") | nindent 6 }}
+    matchLabels: {{- include "varve.selectorLabels" (list . $component) | nindent 6 }}
   minReadySeconds: {{ .Values.node.minReadySeconds }}
-  {{- if include "varve.hasGuard" . }}
+  {{- if $isClient }}
+  updateStrategy: {type: RollingUpdate, rollingUpdate: {maxUnavailable: 10%}}
+  {{- else if include "varve.hasGuard" . }}
   # The CSI controller deletes outdated pods when that is safe.
   updateStrategy: {type: OnDelete}
   {{- else }}
@@ -13,11 +26,11 @@ spec:
   {{- end }}
   template:
     metadata:
-      labels: {{- include "varve.selectorLabels" (list . "node") | nindent 8 }}
+      labels: {{- include "varve.selectorLabels" (list . $component) | nindent 8 }}
       annotations:
         checksum/credential: {{ sha256sum .Values.credentials.node.content }}
     spec:
-      {{- include "varve.daemonPodSettings" . | nindent 6 }}
+      {{- include "varve.daemonPodSettings" (list . $component) | nindent 6 }}
       priorityClassName: system-node-critical
       serviceAccountName: {{ .Release.Name }}-node
       automountServiceAccountToken: false
@@ -59,18 +72,22 @@ spec:
             {{- if not (regexMatch "^(0|[1-9][0-9]?)$" (toString .Values.node.keepFreePercent)) }}
             {{- fail (printf "node.keepFreePercent is %v, expected a whole number from 0 to 99" .Values.node.keepFreePercent) }}
             {{- end }}
+            {{- if $isClient }}
+            - --client-only
+            {{- else }}
             - --keep-free-percent={{ .Values.node.keepFreePercent }}
             - --stay-removed
+            {{- end }}
             {{- if .Values.node.zoneLabel }}
             - --zone-file=/var/lib/varve/zone
             {{- end }}
             {{- if .Values.deviceHolder.enabled }}
             - --device-holder=/run/varve-devices/holder.sock
             {{- end }}
-            {{- range $index, $_ := .Values.node.extraDisks }}
+            {{- range $index, $_ := $settings.extraDisks }}
             - --extra-disk=/disks/{{ $index }}
             {{- end }}
-            {{- range .Values.node.extraArguments }}
+            {{- range $settings.extraArguments }}
             - {{ quote . }}
             {{- end }}
           env:
@@ -84,19 +101,19 @@ spec:
             periodSeconds: 5
             timeoutSeconds: 5
           securityContext: {privileged: true}
-          resources: {{ toJson .Values.node.resources }}
+          resources: {{ toJson $settings.resources }}
           volumeMounts:
             - {name: credential, mountPath: /etc/varve, readOnly: true}
             - {name: data, mountPath: /var/lib/varve}
             - {name: marker, mountPath: /var/lib/varve-marker}
             - {name: devices, mountPath: /dev}
             - {name: device-state, mountPath: /run/varve-devices}
-            {{- range $index, $_ := .Values.node.extraDisks }}
+            {{- range $index, $_ := $settings.extraDisks }}
             - {name: disk-{{ $index }}, mountPath: /disks/{{ $index }}}
             {{- end }}
       volumes:
         {{- include "varve.credentialVolume" (list . "node") | nindent 8 }}
-        - {name: data, hostPath: {path: {{ quote .Values.node.dataDirectory }}, type: DirectoryOrCreate}}
+        - {name: data, hostPath: {path: {{ quote $settings.dataDirectory }}, type: DirectoryOrCreate}}
         - {name: marker, hostPath: {path: {{ quote .Values.node.markerDirectory }}, type: DirectoryOrCreate}}
         - {name: devices, hostPath: {path: /dev, type: Directory}}
         - {name: device-state, hostPath: {path: /run/varve-devices, type: DirectoryOrCreate}}
@@ -104,6 +121,8 @@ spec:
         - name: service-account
           projected:
             sources: [{serviceAccountToken: {path: token}}, {configMap: {name: kube-root-ca.crt}}]
-        {{- range $index, $path := .Values.node.extraDisks }}
+        {{- range $index, $path := $settings.extraDisks }}
         - {name: disk-{{ $index }}, hostPath: {path: {{ quote $path }}, type: Directory}}
         {{- end }}
+{{- end }}
+{{- end }}
