@@ -64,12 +64,7 @@ func TestCatalogRestoresDuringMoves(t *testing.T) {
 		waitForRandomPoint()
 		cluster.CLI.Run(t, "cluster", "backup", "--out", backupPath)
 		waitForRandomPoint()
-		cluster.KillNodes(cluster.Nodes...)
-		for _, voter := range cluster.ListVoters() {
-			cluster.CLI.Run(t, "cluster", "restore", backupPath, "--data-dir", voter.DataDirectory, "--no-peers")
-		}
-		cluster.StartNodes(cluster.Nodes...)
-		cluster.WaitUntilHealthy()
+		restoreCatalog(t, cluster, backupPath)
 	}
 	cancel()
 	movers.Wait()
@@ -82,4 +77,13 @@ func TestCatalogRestoresDuringMoves(t *testing.T) {
 	config.KeepVolumes, config.Resume = false, workload.LoadRecords()
 	clusters[0].StartWorkload(config).RequirePromises()
 	t.Logf("result: %d restores, %d moves", restoreCount, moveCount.Load())
+}
+
+func restoreCatalog(t *testing.T, cluster *testbed.Cluster, backupPath string) {
+	cluster.KillNodes(cluster.Nodes...)
+	for _, voter := range cluster.ListVoters() {
+		cluster.CLI.Run(t, "cluster", "restore", backupPath, "--data-dir", voter.DataDirectory, "--no-peers")
+	}
+	cluster.StartNodes(cluster.Nodes...)
+	cluster.WaitUntilHealthy()
 }

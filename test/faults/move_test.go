@@ -13,26 +13,30 @@ import (
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
-// TestMovesUnderFaults has a slow link, so that volumes are restored, cloned and moved again before they are hydrated.
-func TestMovesUnderFaults(t *testing.T) {
-	t.Parallel()
-	var clusters []*testbed.Cluster
+// clusterGroup is a set of clusters that are all paired with each other.
+type clusterGroup []*testbed.Cluster
+
+// startClusterGroup also returns the configuration of a workload on all clusters.
+func startClusterGroup(t *testing.T, wanRate string, names ...string) (clusters clusterGroup, config verify.Config) {
 	var targets []verify.Cluster
-	var injectors []*testbed.Injector
-	for index, name := range selectSize([]string{"a", "b"}, []string{"a", "b", "c"}) {
+	for _, name := range names {
 		cluster := testbed.StartCluster(t, testbed.Options{Name: name})
 		for _, earlier := range clusters {
-			earlier.CLI.Run(t, "cluster", "pair", "--peer-config", cluster.CLI.ConfigPath, "--wan-rate", "10Mbit")
+			earlier.CLI.Run(t, "cluster", "pair", "--peer-config", cluster.CLI.ConfigPath, "--wan-rate", wanRate)
 		}
-		clusters, injectors = append(clusters, cluster), append(injectors, cluster.NewInjector(*firstSeed+uint64(index)))
-		targets = append(targets, cluster.NewWorkloadConfig(cluster.Nodes...).Clusters...)
+		clusters, targets = append(clusters, cluster), append(targets, cluster.NewWorkloadConfig(cluster.Nodes...).Clusters...)
 	}
-	config := clusters[0].NewWorkloadConfig()
-	config.Clusters, config.Seed, config.Actions = targets, *firstSeed, verify.ListActions()
-	config.Retention, config.SharedContentCount, config.GCInterval = 10*time.Second, 2000, 100*time.Millisecond
-	workload := clusters[0].StartWorkload(config)
+	config = clusters[0].NewWorkloadConfig()
+	config.Clusters, config.Seed = targets, *firstSeed
+	return clusters, config
+}
 
-	injectedCount, expectedKinds := 0, []verify.Kind{verify.KindMove, verify.KindGC}
+// injectFaults alternates between the clusters, and cuts a link after each round, until workload has exercised expectedKinds.
+func (clusters clusterGroup) injectFaults(t *testing.T, workload *testbed.Workload, expectedKinds ...verify.Kind) (injectedCount int) {
+	var injectors []*testbed.Injector
+	for index, cluster := range clusters {
+		injectors = append(injectors, cluster.NewInjector(*firstSeed+uint64(index)))
+	}
 	for round := 0; isWithinMinDuration() || round < len(clusters) || needsMoreFaults(workload, injectedCount, *faultCount, expectedKinds...); round++ {
 		index := round % len(clusters)
 		injectedCount -= injectors[index].FaultCount
@@ -45,6 +49,19 @@ func TestMovesUnderFaults(t *testing.T) {
 		}
 		workload.RequireRunning()
 	}
+	return injectedCount
+}
+
+// TestMovesUnderFaults has a slow link, so that volumes are restored, cloned and moved again before they are hydrated.
+func TestMovesUnderFaults(t *testing.T) {
+	t.Parallel()
+	clusters, config := startClusterGroup(t, "10Mbit", selectSize([]string{"a", "b"}, []string{"a", "b", "c"})...)
+	config.Actions = verify.ListActions()
+	config.Retention, config.SharedContentCount, config.GCInterval = 10*time.Second, 2000, 100*time.Millisecond
+	workload := clusters[0].StartWorkload(config)
+
+	expectedKinds := []verify.Kind{verify.KindMove, verify.KindGC}
+	injectedCount := clusters.injectFaults(t, workload, expectedKinds...)
 	report := workload.RequirePromises()
 	require.Empty(t, listUnexercised(report, expectedKinds...))
 

@@ -112,7 +112,7 @@ func addWorkloadFlags(command *cobra.Command) *verifyOptions {
 	addDurationFlag(command, &o.duration, "duration", "30s", "length of the workload")
 	flags.IntVar(&o.config.VolumeCount, "volumes", 4, "`COUNT` of volumes")
 	flags.Float64Var(&o.config.RequestRate, "rate", 200, "NBD `REQUESTS` per second and volume")
-	flags.StringSliceVar(&o.config.Actions, "actions", verify.ListActions(), "operator `ACTIONS` to draw from; empty for none")
+	flags.StringSliceVar(&o.config.Actions, "actions", verify.ListActions(), "operator `ACTIONS` to draw from; empty for none; with --peers, also drill and promote")
 	addDurationFlag(command, &o.config.ActionInterval, "action-interval", "500ms", "mean time between operator actions on a volume")
 	addDurationFlag(command, &o.config.Retention, "retention", "1h", "retention of the volumes")
 	flags.IntVar(&o.config.SharedContentCount, "contents", 0, "write only this `COUNT` of distinct blocks, shared by all volumes (default: always new data)")

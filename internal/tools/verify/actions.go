@@ -19,8 +19,11 @@ type action struct {
 	execute func(*volumeDriver, context.Context) error
 }
 
-// moveActions are drawn only if the run has several clusters.
-var moveActions = []string{"move", "abort"}
+// StandbyActions are not in ListActions, because they need an administrator's credential for unlocked clusters of version 3.
+var StandbyActions = []string{"drill", "promote"}
+
+// peerActions are drawn only if the run has several clusters.
+var peerActions = append([]string{"move", "abort"}, StandbyActions...)
 
 var allActions = []action{
 	{"failover", 6, (*volumeDriver).forceAttach},
@@ -35,12 +38,16 @@ var allActions = []action{
 	{"undelete", 1, (*volumeDriver).deleteAndUndelete},
 	{"move", 4, func(d *volumeDriver, ctx context.Context) error { return d.moveVolume(ctx, false) }},
 	{"abort", 2, func(d *volumeDriver, ctx context.Context) error { return d.moveVolume(ctx, true) }},
+	{"drill", 4, (*volumeDriver).cloneStandby},
+	{"promote", 2, (*volumeDriver).promoteStandby},
 }
 
-// ListActions returns the names of all operator actions.
+// ListActions returns the names of the default operator actions.
 func ListActions() (names []string) {
 	for _, action := range allActions {
-		names = append(names, action.name)
+		if !slices.Contains(StandbyActions, action.name) {
+			names = append(names, action.name)
+		}
 	}
 	return names
 }
@@ -48,7 +55,7 @@ func ListActions() (names []string) {
 func (d *volumeDriver) runRandomAction(ctx context.Context) error {
 	var weighted []action
 	for _, candidate := range allActions {
-		if slices.Contains(d.config.Actions, candidate.name) && (!slices.Contains(moveActions, candidate.name) || len(d.config.Clusters) > 1) {
+		if slices.Contains(d.config.Actions, candidate.name) && (!slices.Contains(peerActions, candidate.name) || len(d.config.Clusters) > 1) {
 			weighted = append(weighted, slices.Repeat([]action{candidate}, candidate.weight)...)
 		}
 	}

@@ -18,8 +18,11 @@ var expiryRefusals = []codes.Code{codes.OutOfRange, codes.InvalidArgument, codes
 func (d *volumeDriver) expireRange(ctx context.Context) error {
 	to := d.selectInstant()
 	from := max(d.knownSince, to.add(-time.Duration(d.random.ExpFloat64()*2*float64(d.config.ActionInterval))))
-	if from >= to {
+	if from >= to || d.standby != nil && d.standby.expiryCount == maxGuardingExpiryCount {
 		return nil
+	}
+	if d.standby != nil {
+		d.standby.expiryCount++
 	}
 	d.boundaryInstants = []Time{from, from + 1, to - 1, to}
 	request := &varvev1.ExpireHistoryRequest{

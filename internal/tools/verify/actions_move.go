@@ -17,11 +17,17 @@ const maxAbortDelay = 400 * time.Millisecond
 
 // moveVolume moves the volume to another cluster of the run.
 func (d *volumeDriver) moveVolume(ctx context.Context, sendsAbort bool) error {
-	others := slices.DeleteFunc(slices.Clone(d.config.Clusters), func(cluster Cluster) bool { return cluster.Name == d.cluster.Name })
-	if err := d.completeMove(ctx, selectElement(d.random, others), sendsAbort); err != nil {
+	if err := d.dropStandby(ctx, d.name); err != nil {
+		return err
+	}
+	if err := d.completeMove(ctx, d.selectOtherCluster(), sendsAbort); err != nil {
 		return err
 	}
 	return d.startSession(ctx, d.selectLocalNode(), false)
+}
+
+func (d *volumeDriver) selectOtherCluster() Cluster {
+	return selectElement(d.random, slices.DeleteFunc(slices.Clone(d.config.Clusters), func(cluster Cluster) bool { return cluster.Name == d.cluster.Name }))
 }
 
 // completeMove starts or continues a move. If sendsAbort is set, an abort races with the first attempt.
@@ -54,7 +60,7 @@ func (d *volumeDriver) requireDeparture(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, d.config.AttemptTimeout)
 	defer cancel()
 	if _, err := d.cluster.Client.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: d.name, Force: true}); err == nil {
-		return fmt.Errorf("cluster %s attached volume %s after it had moved away", d.cluster.Name, d.name)
+		return fmt.Errorf("cluster %s attached volume %s after it had moved away or was superseded", d.cluster.Name, d.name)
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/block"
@@ -46,7 +45,7 @@ func (d *volumeDriver) newPastRequest(kind Kind) Request {
 func convertInstant(request Request) *varvev1.Instant {
 	switch {
 	case request.Instant != 0:
-		return &varvev1.Instant{Kind: &varvev1.Instant_Time{Time: timestamppb.New(time.Unix(0, int64(request.Instant)))}}
+		return &varvev1.Instant{Kind: &varvev1.Instant_Time{Time: convertTime(request.Instant)}}
 	case request.Snapshot != "" && request.Kind != KindSnapshot:
 		return &varvev1.Instant{Kind: &varvev1.Instant_Snapshot{Snapshot: request.Snapshot}}
 	default:
@@ -89,8 +88,8 @@ func (d *volumeDriver) restoreVolume(ctx context.Context, request Request) (undo
 // cloneVolume makes and scans a clone. It then deletes the clone or, sometimes, continues on it and deletes the source.
 func (d *volumeDriver) cloneVolume(ctx context.Context) error {
 	request := selectElement(d.random, []Request{{Kind: KindClone}, d.newPastRequest(KindClone), d.newPastRequest(KindClone)})
-	request.Source = d.name
-	other := &volumeDriver{run: d.run, random: d.random, volumeState: volumeState{name: d.newVolumeName(), cluster: d.cluster}}
+	request.Source = d.getRecordedName()
+	other := d.newDriver(d.newVolumeName(), d.cluster)
 	_, err := callUntilSuccess(client.WithRequestID(ctx), other, request, d.cluster.Client.CloneVolume, &varvev1.CloneVolumeRequest{
 		Source: d.name, Name: other.name, At: convertInstant(request), Retention: durationpb.New(d.config.Retention), Labels: map[string]string{runLabel: d.id},
 	})

@@ -69,6 +69,7 @@ func CheckRecords(records []Record, clockUncertainty time.Duration) (*Report, er
 		}
 		c.checkCalls(volumes[name])
 		c.checkExpiredInstants(volumes[name])
+		c.checkStandbyCalls(volumes[name])
 	}
 	return c.report, nil
 }
@@ -195,10 +196,8 @@ func (c *checker) matchFinalState(session *sessionHistory, content image) (prefi
 
 // checkCalls finds the failures of operator requests and scans that no tolerated fault explains.
 func (c *checker) checkCalls(volume *volumeHistory) {
-	createdAt := volume.creation[len(volume.creation)-1].ReceivedAt
 	for _, call := range volume.calls {
-		window := interval{max(createdAt, call.ReceivedAt.add(-volume.retention)), call.SentAt}.addMargin(-c.clockUncertainty)
-		isRetained := window.first <= call.Instant && call.Instant <= window.last && !c.mayBeExpired(volume, call) || call.Instant == 0 && call.Snapshot != ""
+		isRetained := c.isRetained(volume, call, call.SentAt) || call.Instant == 0 && call.Snapshot != ""
 		if isRetained {
 			c.report.countCheck(PromiseRetention)
 		}
@@ -215,6 +214,13 @@ func (c *checker) checkCalls(volume *volumeHistory) {
 			c.report.addViolation(PromiseRetention, call, fmt.Sprintf("refused an instant that a snapshot or the retention of %s keeps", volume.retention))
 		}
 	}
+}
+
+// isRetained reports whether volume must have the instant of call, if its history ends at end.
+func (c *checker) isRetained(volume *volumeHistory, call *Operation, end Time) bool {
+	createdAt := volume.creation[len(volume.creation)-1].ReceivedAt
+	window := interval{max(createdAt, call.ReceivedAt.add(-volume.retention)), end}.addMargin(-c.clockUncertainty)
+	return window.first <= call.Instant && call.Instant <= window.last && !c.mayBeExpired(volume, call)
 }
 
 func (c *checker) describeMismatch(difference *mismatch) string {

@@ -22,7 +22,7 @@ func (c *checker) checkExpiredInstants(volume *volumeHistory) {
 		index := slices.IndexFunc(expiries, func(expiry *Operation) bool {
 			return expiry.dropsInstant(call.Instant) && expiry.isSuccessful() && expiry.ReceivedAt <= call.SentAt && expiry.SentAt < call.ReceivedAt
 		})
-		if index < 0 {
+		if index < 0 || call.RecoveryTime != 0 { // A standby keeps what it has received.
 			continue
 		}
 		c.report.countCheck(PromiseRetention)

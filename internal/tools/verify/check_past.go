@@ -1,13 +1,15 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
 
 // listContentChanges returns the attempts to clone or restore that precede the scan.
 func (s *sessionHistory) listContentChanges() []*Operation {
-	return slices.Concat(selectOperations(s.transition, KindClone), selectOperations(s.transition, KindRestore))
+	copies := slices.DeleteFunc(slices.Clone(s.transition), func(operation *Operation) bool { return !operation.Kind.isCopying() })
+	return append(copies, selectOperations(s.transition, KindRestore)...)
 }
 
 // checkPastStates checks everything that was read from a restore, clone, view or lookup.
@@ -41,7 +43,7 @@ func (c *checker) checkPastState(volume *volumeHistory, read *Operation, attempt
 			return nil
 		}
 	}
-	if request.Kind == KindClone {
+	if request.Kind.isCopying() {
 		if volume = c.volumes[request.Source]; volume == nil {
 			return fmt.Errorf("%s: no record creates volume %s; give all records of the run", request.Location, request.Source)
 		}
@@ -74,7 +76,7 @@ func (c *checker) resolveWindow(volume *volumeHistory, attempts []*Operation) (i
 		}
 	}
 	window := interval{attempts[0].SentAt, attempts[len(attempts)-1].ReceivedAt}
-	if instant := attempts[0].Instant; instant != 0 {
+	if instant := cmp.Or(attempts[len(attempts)-1].PromotedTo, attempts[0].Instant); instant != 0 {
 		window = interval{instant, instant}
 	}
 	return window.addMargin(c.clockUncertainty), nil

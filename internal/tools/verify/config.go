@@ -39,7 +39,7 @@ type Config struct {
 	RequestRate float64
 	// SharedContentCount, unless zero, is the number of distinct blocks that all writes draw from.
 	SharedContentCount int
-	// Actions is a subset of ListActions.
+	// Actions is a subset of ListActions and StandbyActions.
 	Actions []string
 	// ActionInterval is the mean time between two actions on one volume.
 	ActionInterval time.Duration
@@ -65,8 +65,8 @@ type Config struct {
 // Validate checks all fields but Clusters.
 func (c Config) Validate() error {
 	for _, name := range c.Actions {
-		if !slices.Contains(ListActions(), name) {
-			return fmt.Errorf("action %q is not one of %s", name, strings.Join(ListActions(), ", "))
+		if known := append(ListActions(), StandbyActions...); !slices.Contains(known, name) {
+			return fmt.Errorf("action %q is not one of %s", name, strings.Join(known, ", "))
 		}
 	}
 	switch {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,10 @@ import (
 type volumeState struct {
 	name    string
 	cluster Cluster
+	// recordedName is empty unless a promotion has made it differ from name.
+	recordedName string
+	// standby is nil if the volume has none.
+	standby *standbyState
 	// resumed is nil for a volume that this run creates.
 	resumed *remainingVolume
 	// knownSince is the oldest instant that the driver selects.
@@ -36,6 +41,13 @@ type volumeDriver struct {
 	*run
 	volumeState
 	random *rand.Rand
+}
+
+func (s *volumeState) getRecordedName() string { return cmp.Or(s.recordedName, s.name) }
+
+// newDriver returns the driver of a volume that an action of d creates.
+func (d *volumeDriver) newDriver(name string, cluster Cluster) *volumeDriver {
+	return &volumeDriver{run: d.run, random: d.random, volumeState: volumeState{name: name, cluster: cluster}}
 }
 
 func (d *volumeDriver) driveVolume(ctx context.Context, stop <-chan struct{}) error {
@@ -85,6 +97,9 @@ func (d *volumeDriver) finishVolume(ctx context.Context, keepVolume bool) error 
 	if keepVolume {
 		return d.detachVolume(ctx)
 	}
+	if err := d.dropStandby(ctx, d.name); err != nil {
+		return err
+	}
 	return d.deleteVolume(ctx)
 }
 
@@ -104,7 +119,7 @@ func (d *volumeDriver) startSession(ctx context.Context, node string, force bool
 		if node, force = d.selectLocalNode(), true; err != nil {
 			return err
 		}
-		opened, err := d.openSession(attemptCtx, d.name, attachment.Node, attachment.NbdUri)
+		opened, err := d.openSession(attemptCtx, d.getRecordedName(), attachment.Node, attachment.NbdUri)
 		if err == nil {
 			d.session = opened
 			opened.startLoad(ctx, d.random.Uint64())
@@ -185,7 +200,7 @@ func callUntilSuccess[Input, Output any](
 }
 
 func (d *volumeDriver) recordCall(request Request) func(Response) {
-	request.Cluster, request.Volume = d.cluster.Name, d.name
+	request.Cluster, request.Volume = d.cluster.Name, d.getRecordedName()
 	return d.recorder.recordRequest(request)
 }
 

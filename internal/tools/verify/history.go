@@ -50,7 +50,7 @@ func buildHistories(records []Record, clockUncertainty time.Duration) (map[strin
 			}
 			volume := volumes[operation.Volume]
 			if volume == nil {
-				if operation.Kind != KindCreate && operation.Kind != KindClone {
+				if operation.Kind != KindCreate && !operation.Kind.isCopying() {
 					return nil, fmt.Errorf("%s: no earlier record creates volume %s; give all records of the run", operation.Location, operation.Volume)
 				}
 				volume = &volumeHistory{name: operation.Volume, retention: record.Retention, snapshots: map[string][]*Operation{}}
@@ -92,7 +92,7 @@ func (v *volumeHistory) addOperation(operation *Operation, sessions map[uint64]*
 func (v *volumeHistory) addCall(call *Operation) {
 	v.calls, v.callsSinceScan = append(v.calls, call), append(v.callsSinceScan, call)
 	switch {
-	case call.Kind == KindCreate || call.Kind == KindClone:
+	case call.Kind == KindCreate || call.Kind.isCopying():
 		v.creation = append(v.creation, call)
 	case call.Kind == KindExpire:
 		v.expiries = append(v.expiries, call)

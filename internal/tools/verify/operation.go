@@ -60,11 +60,27 @@ const (
 	KindDetachView     Kind = "detach-view"
 )
 
+// Requests for standbys. A promoted volume has a history of its own, under a name that contains promotionSeparator.
+const (
+	KindStandby     Kind = "standby"
+	KindStopStandby Kind = "stop-standby"
+	KindDropStandby Kind = "drop-standby"
+	KindDrill       Kind = "drill"     // A clone of the standby of Source, or of its history in the promoted volume.
+	KindPromote     Kind = "promote"   // With Force, it states that Source is stopped.
+	KindSupersede   Kind = "supersede" // The same request, as a fence of the source.
+)
+
+// promotionSeparator follows the volume's name in the recorded name of a promoted volume.
+const promotionSeparator = "@"
+
+// isCopying reports whether a successful request creates a volume with a state of Source.
+func (k Kind) isCopying() bool { return k == KindClone || k == KindDrill || k == KindPromote }
+
 func (k Kind) isWrite() bool { return k == KindWrite || k == KindTrim || k == KindZero }
 
 // isFencing reports whether a successful request ends the session before it.
 func (k Kind) isFencing() bool {
-	return k == KindAttach || k == KindDetach || k == KindRestore || k == KindDelete || k == KindMove
+	return k == KindAttach || k == KindDetach || k == KindRestore || k == KindDelete || k == KindMove || k == KindSupersede
 }
 
 // Request is what a client sent.
@@ -83,7 +99,7 @@ type Request struct {
 	Force bool   `json:"force,omitempty"`
 	// Source is the volume that a clone copies.
 	Source string `json:"source,omitempty"`
-	// Destination is the cluster to which a move leads.
+	// Destination is the cluster to which a move leads, or that of a standby.
 	Destination string `json:"destination,omitempty"`
 	// Instant selects a past state. Without it, Snapshot does, and without both the request means the present.
 	Instant  Time   `json:"instant,omitempty"`
@@ -91,6 +107,8 @@ type Request struct {
 	// From and To bound the instants that an expire drops, and are not among them.
 	From Time `json:"from,omitempty"`
 	To   Time `json:"to,omitempty"`
+	// RecoveryTime is what the standby has last reported.
+	RecoveryTime Time `json:"recovery_time,omitempty"`
 	// Undo says that Instant is the undo time of the restore before the current session.
 	Undo bool `json:"undo,omitempty"`
 }
@@ -99,6 +117,8 @@ type Request struct {
 const (
 	CodeIOError      = "IOError"
 	CodeDisconnected = "Disconnected"
+	// CodeUnconfirmed is the response of a supersede that did not have to wait for the source.
+	CodeUnconfirmed = "Unconfirmed"
 )
 
 // Response is what a client received.
@@ -107,6 +127,8 @@ type Response struct {
 	Code    string `json:"code,omitempty"`
 	Message string `json:"message,omitempty"`
 	Content []Run  `json:"content,omitempty"`
+	// PromotedTo is the instant of a promotion.
+	PromotedTo Time `json:"promoted_to,omitempty"`
 }
 
 // Operation is a request with its response.

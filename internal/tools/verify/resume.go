@@ -14,6 +14,10 @@ type remainingVolume struct {
 	cluster string
 	// destination is the cluster of a move during which the records end.
 	destination string
+	// standbyCluster is empty unless the volume may have a standby.
+	standbyCluster string
+	// isSuperseded means that the records end during a promotion.
+	isSuperseded bool
 	// isResumable means that the volume was scanned, and certainly not deleted since.
 	isResumable bool
 	// snapshots may exist.
@@ -46,6 +50,12 @@ func (v *remainingVolume) addOperation(operation *Operation) {
 		v.cluster, v.destination = operation.Cluster, ""
 	case KindMove:
 		v.cluster, v.destination = operation.Cluster, operation.Destination
+	case KindStandby, KindDropStandby:
+		if operation.Kind == KindStandby || operation.isSuccessful() {
+			v.standbyCluster = operation.Destination
+		}
+	case KindSupersede:
+		v.isSuperseded = true
 	case KindScan:
 		v.isResumable = true
 	case KindDelete:
@@ -70,7 +80,15 @@ func (r *run) planResumedVolumes() (volumes []volumeState, err error) {
 		if volume.destination != "" && r.findCluster(volume.destination) == nil {
 			return nil, fmt.Errorf("volume %q was moving to cluster %q; add that cluster to --peers", name, volume.destination)
 		}
-		volumes = append(volumes, volumeState{name: name, cluster: *cluster, resumed: volume})
+		if volume.isSuperseded {
+			return nil, fmt.Errorf("the records end during a promotion of volume %q, which cannot be resumed; check them with `varve verify check`", name)
+		}
+		state := volumeState{recordedName: name, cluster: *cluster, resumed: volume}
+		state.name, _, _ = strings.Cut(name, promotionSeparator)
+		if peer := r.findCluster(volume.standbyCluster); peer != nil {
+			state.standby = &standbyState{cluster: *peer}
+		}
+		volumes = append(volumes, state)
 	}
 	if len(volumes) == 0 {
 		return nil, errors.New("the records leave no volume to resume; record with --keep")
