@@ -50,11 +50,17 @@ func TestPostgresDataAndWALAreRestoredTogether(t *testing.T) {
 	releaseFencedDevice(t, data)
 	releaseFencedDevice(t, wal)
 
-	data, wal = mountDevice(t, attachDevice(t, cluster, "data", "a-2"), "rw"), mountDevice(t, attachDevice(t, cluster, "wal", "a-3"), "rw")
+	successor, _, _ := startPostgresWithWAL(t, attachDevice(t, cluster, "data", "a-2"), attachDevice(t, cluster, "wal", "a-3"))
+	successor.requireStateAt(instant, commits)
+}
+
+// startPostgresWithWAL mounts the devices of a database whose WAL has a volume of its own.
+func startPostgresWithWAL(t *testing.T, dataDevice, walDevice string) (_ *postgres, data, wal mountedFileSystem) {
+	data, wal = mountDevice(t, dataDevice, "rw"), mountDevice(t, walDevice, "rw")
 	link := filepath.Join(data.directory, "data", "pg_wal")
 	require.NoError(t, os.Remove(link))
 	require.NoError(t, os.Symlink(filepath.Join(wal.directory, "wal"), link))
-	newPostgres(t).startServer(data.directory).requireStateAt(instant, commits)
+	return newPostgres(t).startServer(data.directory), data, wal
 }
 
 func TestPostgresKeepsEveryCommitAfterLossOfTwoNodes(t *testing.T) {
