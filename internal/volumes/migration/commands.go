@@ -40,6 +40,9 @@ func (s *commands) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Mo
 		return nil, err
 	}
 	return mapConcurrently(moves, func(move registry.Move) (registry.Move, error) {
+		if move.State == registry.Warming {
+			s.Standbys.CatchUp(ctx, move.Name)
+		}
 		if err := s.markLeaving(ctx, move); err != nil {
 			return move, err
 		}
@@ -76,14 +79,19 @@ func (s *commands) markLeaving(ctx context.Context, move registry.Move) error {
 	if move.State != registry.Warming {
 		return nil
 	}
-	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume, Name: move.Name}, func(record *catalog.Volume) error {
+	leaving, isSwitchOver := catalog.Volume{ID: move.Volume, Name: move.Name}, false
+	startLeaving := func(move *registry.Move) error {
+		move.IsSwitchOver = isSwitchOver
+		return newTransition(registry.Leaving, registry.Warming)(move)
+	}
+	_, err := s.Catalog.UpdateVolume(ctx, leaving, func(record *catalog.Volume) error {
 		err := volume.CheckMovable(*record)
 		if record.Name != move.Name {
 			err = fmt.Errorf("%w: volume %q was renamed to %q, because its standby was promoted", ErrWrongState, move.Name, record.Name)
 		}
 		record.Leaving = move.ID
 		return err
-	}, s.Volumes.RequireNoRestorePlan(ctx, move.Name), s.Registry.ChangeMove(move.ID, newTransition(registry.Leaving, registry.Warming)))
+	}, s.Volumes.RequireNoRestorePlan(ctx, move.Name), s.Standbys.Records.CheckMove(leaving, move.Peer, &isSwitchOver), s.Registry.ChangeMove(move.ID, startLeaving))
 	if err != nil {
 		if current, getErr := s.Registry.GetMove(ctx, move.ID); getErr == nil && current.State != registry.Warming {
 			return nil // A concurrent command has committed or aborted the move.

@@ -15,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/timeindex"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
@@ -109,6 +110,16 @@ func newTransition(next registry.State, previous ...registry.State) func(*regist
 		move.State = next
 		return err
 	}
+}
+
+// saveOutcome records the stage of an imported move, and before it the grant or the standby that a switch-over has created.
+func (s *core) saveOutcome(ctx context.Context, move registry.Move, stage handover.Stage) error {
+	if move.IsSwitchOver {
+		if err := s.Standbys.SaveFeeds(ctx, move.Name); err != nil {
+			return err
+		}
+	}
+	return s.Handovers.SaveOutcome(ctx, move, stage)
 }
 
 func (s *core) waitForOutcome(ctx context.Context, moveID id.Move) (registry.Move, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/data/timeindex"
 	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
 )
 
@@ -139,7 +140,7 @@ func (s *destination) handleImport(ctx context.Context, peer string, sealed offe
 	if errors.Is(err, catalog.ErrExists) {
 		return s.refuseMove(ctx, peer, sealed.Move, s.newNameConflictError(move.Name).Error())
 	}
-	for _, permanent := range []error{ErrRefused, registry.ErrUnknownMove, pool.ErrFull, pool.ErrNotFound, timeindex.ErrUnknownVersion, timeindex.ErrCorruptPage} {
+	for _, permanent := range []error{ErrRefused, standby.ErrRefused, registry.ErrUnknownMove, pool.ErrFull, pool.ErrNotFound, timeindex.ErrUnknownVersion, timeindex.ErrCorruptPage} {
 		if errors.Is(err, permanent) {
 			return s.refuseMove(ctx, peer, sealed.Move, err.Error())
 		}
@@ -155,6 +156,12 @@ func (s *destination) importVolume(ctx context.Context, move registry.Move, seal
 		return fmt.Errorf("%w: the offer has no root", ErrRefused)
 	}
 	source, imports := *sealed.Volume, []id.Move{move.ID}
+	if source.Name != move.Name {
+		return fmt.Errorf("%w: the offer has the name %.300q instead of %q", ErrRefused, source.Name, move.Name)
+	}
+	if move.IsSwitchOver = sealed.IsSwitchOver; move.IsSwitchOver {
+		s.Standbys.StoreSealedHead(ctx, move.Peer, source)
+	}
 	index, err := s.openIndex(ctx, source.Root, imports, pool.GetOptions{})
 	if err != nil {
 		return err
@@ -217,14 +224,20 @@ func (s *destination) commitImport(ctx context.Context, move registry.Move, mani
 		record.PublishedTime = now
 	}
 	pin := newImportPin(move, manifest.Volume.Root)
+	isSwitchOver, hasLocalRoot := move.IsSwitchOver, false
 	startHydration := s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+		move.IsSwitchOver, move.HasLocalRoot = isSwitchOver, hasLocalRoot
 		move.Root, move.Pins, move.ImportedAt = pin.Root, []id.Pin{pin.ID}, now
 		move.SetOwnership(manifest.Volume)
 		blockCount, _ := index.EstimateRetainedData()
 		move.BlockCount = max(move.BlockCount, blockCount) // The source's estimate has the snapshots, but not the last writes.
 		return newTransition(registry.Hydrating, registry.Warming)(move)
 	})
-	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Registry.SetManifest(move.ID, manifest), startHydration, catalog.AddPin(pin)}
+	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Standbys.Records.RequireNoPromotion(manifest.Volume)}
+	if isSwitchOver {
+		steps = append(steps, s.Standbys.NewArrivalStep(move.Peer, manifest.Volume, record, &hasLocalRoot))
+	}
+	steps = append(steps, s.Registry.SetManifest(move.ID, manifest), startHydration, catalog.AddPin(pin))
 	if !move.HeatRoot.IsZero() {
 		steps = append(steps, catalog.SetPin(catalog.NewHeatPin(move.Volume, move.HeatRoot, imports)))
 	}

@@ -67,6 +67,8 @@ type fleet struct {
 	// listeners maps the name of each running cluster to its *bufconn.Listener.
 	listeners sync.Map
 	gate      transitionGate
+	// linkBytes counts the replies between clusters.
+	linkBytes atomic.Int64
 	// nodesWithoutLink has a key "CLUSTER-NODE" for each node whose dials to other clusters are not answered.
 	nodesWithoutLink sync.Map
 }
@@ -142,7 +144,20 @@ func (f *fleet) pairClusters(first, second *testCluster) {
 
 func (f *fleet) dialCluster(ctx context.Context, name string) (net.Conn, error) {
 	listener, _ := f.listeners.Load(name)
-	return listener.(*bufconn.Listener).DialContext(ctx)
+	connection, err := listener.(*bufconn.Listener).DialContext(ctx)
+	return countingConnection{Conn: connection, count: &f.linkBytes}, err
+}
+
+// countingConnection adds the bytes that it receives to count.
+type countingConnection struct {
+	net.Conn
+	count *atomic.Int64
+}
+
+func (c countingConnection) Read(buffer []byte) (int, error) {
+	length, err := c.Conn.Read(buffer)
+	c.count.Add(int64(length))
+	return length, err
 }
 
 func (f *fleet) waitUntil(description string, condition func() bool) {

@@ -69,7 +69,7 @@ func (s *hydrator) hydrateMove(ctx context.Context, move registry.Move) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { _ = s.Gateway.OpenConnections(ctx, move.ID) })
-	if err := cmp.Or(s.retainImportForBackups(ctx, move), s.Handovers.SaveOutcome(ctx, move, handover.StageImported)); err != nil {
+	if err := cmp.Or(s.retainImportForBackups(ctx, move), s.saveOutcome(ctx, move, handover.StageImported)); err != nil {
 		return err
 	}
 	if s.Disabled.Hydration {
@@ -138,7 +138,7 @@ func (s *hydrator) saveHydrationFailure(ctx context.Context, move registry.Move,
 // releaseSource tells the source first, so that its space is collectable when a volume shows as hydrated.
 func (s *hydrator) releaseSource(ctx context.Context, move registry.Move) error {
 	defect.PauseAt(ctx, defect.PointMoveReleasing)
-	if err := s.Handovers.SaveOutcome(ctx, move, handover.StageReleased); err != nil {
+	if err := s.saveOutcome(ctx, move, handover.StageReleased); err != nil {
 		return err
 	}
 	sendRelease := func(ctx context.Context) error {

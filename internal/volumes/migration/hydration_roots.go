@@ -29,7 +29,7 @@ func (s *hydrator) listHydrationRoots(ctx context.Context, move registry.Move) (
 	}
 	// The source may have forgotten snapshots, released the move or ceased to exist, and the imported heat map may be
 	// collected in both clusters. So the hydration covers every root here that may need the source.
-	move.HeatRoot = block.Hash{}
+	move.HeatRoot, move.HasLocalRoot = block.Hash{}, false
 	local, err := s.pinAndListImportingRoots(ctx, move.ID)
 	roots := listSnapshotRoots(slices.Concat(snapshots, local.Snapshots))
 	for _, pin := range local.Pins {

@@ -52,6 +52,8 @@ type PrepareRequest struct {
 type candidate struct {
 	volume catalog.Volume
 	move   registry.Move
+	// rootBytes is the part of move.StoredBytes that a standby has.
+	rootBytes uint64
 	// abortTime is that of the volume's last abort before the request.
 	abortTime clock.Timestamp
 	// isAbortTimeOfAttempt means that abortTime was read for this attempt, so it may be later than the request.
@@ -160,6 +162,9 @@ func (s *commands) findCandidate(ctx context.Context, open []registry.Move, name
 	if err := s.Volumes.CheckNoRestorePlan(ctx, name); err != nil {
 		return candidate{}, err
 	}
+	if _, err := s.Catalog.Transact(ctx, s.Standbys.Records.CheckMove(record, peer, new(bool))); err != nil {
+		return candidate{}, err
+	}
 	// The space estimate reads the root, so it would miss the writes that are only in the log.
 	if err := s.Volumes.PublishForMove(ctx, record); err != nil {
 		return candidate{}, err
@@ -179,7 +184,8 @@ func (s *commands) findCandidate(ctx context.Context, open []registry.Move, name
 	proposal := registry.Proposal{ID: id.NewRandom[id.Move](), Name: name, SourceVolume: record.ID}
 	move := registry.Move{Proposal: proposal, Direction: registry.Outgoing, Peer: peer, Volume: record.ID}
 	move.BlockCount, move.StoredBytes, err = s.estimateMovedData(ctx, record, index)
-	return candidate{volume: record, move: move}, err
+	_, rootBytes := index.EstimateRetainedData()
+	return candidate{volume: record, move: move, rootBytes: rootBytes}, err
 }
 
 // findLastOutgoingMove returns the newest outgoing move of a name, or the zero Move. Concurrent
@@ -203,11 +209,18 @@ func (s *commands) checkCandidates(ctx context.Context, request PrepareRequest, 
 	if err := assignKubernetesClaims(request, candidates); err != nil {
 		return err
 	}
+	isCopied, err := s.Standbys.ListCopiedVolumes(ctx, request.Peer)
+	if err != nil {
+		return err
+	}
 	var check checkRequest
 	poolBytes := s.MeasurePool(ctx).StoredBytes
 	for index := range candidates {
 		if move := &candidates[index].move; move.State == "" {
 			check.Claims = append(check.Claims, move.Claim)
+			if isCopied[move.Volume] {
+				move.StoredBytes -= candidates[index].rootBytes
+			}
 			move.StoredBytes = min(move.StoredBytes, poolBytes)
 			check.Names, check.StoredBytes = append(check.Names, move.Name), min(check.StoredBytes+move.StoredBytes, poolBytes)
 		}

@@ -72,6 +72,7 @@ type offer struct {
 	State        registry.State
 	Volume       *catalog.Volume
 	HasSnapshots bool
+	IsSwitchOver bool `cbor:",omitempty"`
 }
 
 // outcome is the destination's side of a move.

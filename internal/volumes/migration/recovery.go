@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,7 +69,9 @@ func (s *recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore
 		if err == nil {
 			err = s.ownerSelector.checkAllVolumesConfirmed(ctx)
 		}
-		err = cmp.Or(err, s.Standbys.RebindGrants(ctx))
+		if err == nil {
+			err = s.Standbys.ReconcileFeeds(ctx)
+		}
 		restore.IsUnconfirmed, restore.HasUnknownPeers = false, false
 	}
 	if err == nil {

@@ -94,7 +94,7 @@ func (s *source) sealVolume(ctx context.Context, move registry.Move) error {
 
 // buildOffer saves the intent of a sealed move before it returns the volume.
 func (s *source) buildOffer(ctx context.Context, move registry.Move) (offer, error) {
-	result := offer{Move: move.ID, State: move.State}
+	result := offer{Move: move.ID, State: move.State, IsSwitchOver: move.IsSwitchOver}
 	if move.State != registry.Leaving || move.Root.IsZero() {
 		return result, nil
 	}
@@ -161,11 +161,15 @@ func (s *source) applyOutcome(ctx context.Context, move registry.Move, decided o
 		return nil // Another node has applied it.
 	case err != nil:
 	case decided.State.IsImported():
-		err = s.Catalog.RemoveVolume(ctx, record, changeMove(func(move *registry.Move) error {
+		steps := []catalog.Option{changeMove(func(move *registry.Move) error {
 			move.SetOwnership(record)
 			move.ImportedAt, move.Departed = max(s.readTime(), record.PublishedTime+1), &record
 			return newTransition(registry.Hydrating, registry.Leaving, registry.Aborting)(move)
-		}))
+		})}
+		if move.IsSwitchOver {
+			steps = append(steps, s.Standbys.NewDepartureStep(move.Peer, record))
+		}
+		err = s.Catalog.RemoveVolume(ctx, record, steps...)
 	case decided.State == registry.Aborted:
 		err = s.takeVolumeBack(ctx, move, record, func(*catalog.Volume) {}, changeMove(func(move *registry.Move) error {
 			move.SetOwnership(record)
@@ -193,7 +197,7 @@ func (s *source) takeVolumeBack(ctx context.Context, move registry.Move, leaving
 
 // followDestination records the import, and ends a hydrating move for which no release will arrive, because one of the catalogs was restored.
 func (s *source) followDestination(ctx context.Context, move registry.Move) error {
-	if err := s.Handovers.SaveOutcome(ctx, move, handover.StageImported); err != nil {
+	if err := s.saveOutcome(ctx, move, handover.StageImported); err != nil {
 		return err
 	}
 	open, _ := s.Registry.ListCachedMoves()
@@ -254,7 +258,7 @@ func (s *source) startRelease(ctx context.Context, moveID id.Move) (registry.Mov
 	}
 	manifest, err := s.loadManifest(ctx, move)
 	if err == nil {
-		err = cmp.Or(s.Registry.StoreManifestPages(ctx, moveID, manifest), s.Handovers.SaveOutcome(ctx, move, handover.StageReleased))
+		err = cmp.Or(s.Registry.StoreManifestPages(ctx, moveID, manifest), s.saveOutcome(ctx, move, handover.StageReleased))
 	}
 	if err != nil {
 		return move, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/block"
@@ -36,6 +37,18 @@ type HeadInstant struct {
 	Name   string
 	Volume id.Volume
 	Time   clock.Timestamp
+}
+
+// NewHead returns the head of a record whose root has every write through minWatermark, and that lists all its ambiguous instants.
+func NewHead(volume catalog.Volume, minWatermark clock.Timestamp) Head {
+	head := Head{
+		Root: volume.Root, EarliestTime: volume.EarliestTime, Watermark: max(minWatermark, volume.PublishedTime), RefusedTimes: slices.Clone(volume.AmbiguousTimes),
+		Retention: volume.Retention, Labels: volume.Labels, Has512ByteSectors: volume.Has512ByteSectors,
+	}
+	for _, expired := range volume.ExpiredTimes {
+		head.RefusedTimes = append(head.RefusedTimes, clock.Interval{Earliest: expired.From + 1, Latest: expired.To - 1})
+	}
+	return head
 }
 
 // Validate accepts a head from another cluster whose fields are within the limits of a volume.
@@ -83,14 +96,8 @@ func (l *Lifecycle) PublishHead(ctx context.Context, volumeID id.Volume, retain 
 	}
 	convertVolume := func(volume catalog.Volume) error {
 		l.pins.epochs.closeLoss(&volume)
-		head = Head{
-			Root: volume.Root, EarliestTime: volume.EarliestTime, Watermark: max(now, volume.PublishedTime),
-			RefusedTimes: append(clockState.ListVolumeAmbiguities(volume), volume.AmbiguousTimes...),
-			Retention:    volume.Retention, Labels: volume.Labels, Has512ByteSectors: volume.Has512ByteSectors,
-		}
-		for _, expired := range volume.ExpiredTimes {
-			head.RefusedTimes = append(head.RefusedTimes, clock.Interval{Earliest: expired.From + 1, Latest: expired.To - 1})
-		}
+		volume.AmbiguousTimes = append(clockState.ListVolumeAmbiguities(volume), volume.AmbiguousTimes...)
+		head = NewHead(volume, now)
 		return CheckHasHead(volume)
 	}
 	if retain == nil {

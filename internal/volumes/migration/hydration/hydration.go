@@ -4,6 +4,7 @@
 // Invariant: Hydrate succeeds only after every block that the imported roots retain has had
 // three synced copies, stamped with a GC generation that was read after the import. A cycle
 // that listed its roots before the import deletes only older stamps, and a later one marks them.
+// It omits what move.Root retains if a standby has pinned that.
 package hydration
 
 import (
@@ -75,6 +76,9 @@ func Warm(ctx context.Context, config Config, move registry.Move) error {
 // Hydrate stores everything that move.Root, move.HeatRoot and snapshotRoots retain. It continues where an earlier attempt stopped.
 func Hydrate(ctx context.Context, config Config, move registry.Move, snapshotRoots []block.Hash) error {
 	return runJob(ctx, config, move, func(ctx context.Context, j *job) error {
+		if move.HasLocalRoot {
+			return j.storeRoots(ctx, listRoots(move, snapshotRoots)[1:])
+		}
 		view, err := j.openView(ctx, move.Root)
 		if err != nil {
 			return err
@@ -98,6 +102,7 @@ func Hydrate(ctx context.Context, config Config, move registry.Move, snapshotRoo
 
 // RepeatWalk follows Hydrate, and stores the blocks that were lost since. It neither uses nor changes the saved progress.
 func RepeatWalk(ctx context.Context, config Config, move registry.Move, snapshotRoots []block.Hash) error {
+	move.HasLocalRoot = false
 	j, err := newJob(ctx, config, move)
 	if err != nil {
 		return err

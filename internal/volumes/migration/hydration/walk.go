@@ -61,18 +61,26 @@ func (w *walk) visitRoots(ctx context.Context, roots []block.Hash) error {
 		}
 	}
 	reader := w.openReader(gateway.PriorityIndex)
-	w.startPhase(gateway.PriorityIndex)
-	if err := w.Index.NewWalker(reader, visitPage, nil).WalkLive(ctx, w.move.Root); err != nil {
-		return err
-	}
-	w.startPhase(gateway.PriorityLive)
 	walker := w.Index.NewWalker(reader, visitPage, w.visitHash)
-	if err := walker.WalkLive(ctx, w.move.Root); err != nil {
-		return err
+	var base block.Hash
+	if w.move.HasLocalRoot {
+		base = w.move.Root
+	} else {
+		w.startPhase(gateway.PriorityIndex)
+		if err := w.Index.NewWalker(reader, visitPage, nil).WalkLive(ctx, w.move.Root); err != nil {
+			return err
+		}
+		w.startPhase(gateway.PriorityLive)
+		if err := walker.WalkLive(ctx, w.move.Root); err != nil {
+			return err
+		}
 	}
 	w.startPhase(gateway.PriorityHistory)
 	for _, root := range roots {
-		if err := walker.Walk(ctx, root); err != nil {
+		if root == w.move.HeatRoot && w.move.HasLocalRoot { // It shares nothing, so a comparison would read the whole volume's index.
+			walker, base = w.Index.NewWalker(reader, visitPage, w.visitHash), block.Hash{}
+		}
+		if err := walker.WalkSince(ctx, base, root); err != nil {
 			return err
 		}
 	}

@@ -114,6 +114,10 @@ type Move struct {
 	Departed *catalog.Volume `cbor:",omitempty"`
 	// KeepsCopy makes the source keep the volume as a deleted one, so that the destination cannot destroy its history.
 	KeepsCopy bool `cbor:",omitempty"`
+	// IsSwitchOver means that the destination has the volume's standby, whose direction the move reverses. It is set from the fence on.
+	IsSwitchOver bool `cbor:",omitempty"`
+	// HasLocalRoot means that this standby has had all that Root retains since before the import.
+	HasLocalRoot bool `cbor:",omitempty"`
 	// Imports are the earlier moves through which the source reads the volume.
 	Imports []id.Move `cbor:",omitempty"`
 	// Pins are deleted when the move no longer needs the source.

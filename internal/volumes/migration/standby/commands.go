@@ -102,11 +102,7 @@ func (s *Service) Delete(ctx context.Context, name string, conditions ...catalog
 		if deleted, done = standby, current.Promotion; err != nil {
 			return err
 		}
-		err = errors.Join(catalog.DeletePin(standby.Pin)(tx), catalog.DeletePin(standby.HoldPin)(tx), catalog.RequestErasure(standby.Volume)(tx))
-		for _, guarded := range current.Guards {
-			err = errors.Join(err, catalog.DeletePin(guarded.Pin)(tx))
-		}
-		return errors.Join(err, r.standbys.Remove(tx, name), r.progress.Remove(tx, name), r.events.Remove(tx, standby.getEventID().String()))
+		return errors.Join(r.removeStandby(tx, standby, current), catalog.RequestErasure(standby.Volume)(tx))
 	}
 	_, err := s.Catalog.Transact(ctx, append([]catalog.Option{remove, s.Volumes.RequireUnlocked("drop a standby"), s.Volumes.RequireNoClusterHold()}, conditions...)...)
 	if errors.Is(err, volume.ErrNotFound) {
@@ -120,6 +116,14 @@ func (s *Service) Delete(ctx context.Context, name string, conditions ...catalog
 		_, _ = callPeer[struct{}](ctx, s, deleted.Peer, optionalPeerTimeout, endMethod, deleted.newRequest())
 	}
 	return s.Handovers.CancelEvent(ctx, deleted.getEventID())
+}
+
+func (r *Records) removeStandby(tx *catalog.Transaction, standby feed, current progress) error {
+	err := errors.Join(catalog.DeletePin(standby.Pin)(tx), catalog.DeletePin(standby.HoldPin)(tx))
+	for _, guarded := range current.Guards {
+		err = errors.Join(err, catalog.DeletePin(guarded.Pin)(tx))
+	}
+	return errors.Join(err, r.standbys.Remove(tx, standby.Name), r.progress.Remove(tx, standby.Name), r.events.Remove(tx, standby.getEventID().String()))
 }
 
 func (r *Records) readStandby(tx *catalog.Transaction, name string) (feed, progress, error) {

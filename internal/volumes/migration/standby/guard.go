@@ -24,9 +24,13 @@ const (
 
 var errTooManyGuards = errors.New("the source keeps changing its history")
 
+func computeMinRetention(head volume.Head) time.Duration {
+	return head.Retention - min(head.Retention/2, retentionMargin)
+}
+
 // planProgress returns current with head, and the steps that create and delete the pins of guards.
 func (f *follower) planProgress(ctx context.Context, reader timeindex.Reader, current progress, head volume.Head) (next progress, steps []catalog.Option, _ error) {
-	next = progress{Head: head, MinRetention: max(current.MinRetention, head.Retention-min(head.Retention/2, retentionMargin))}
+	next = progress{Head: head, MinRetention: max(current.MinRetention, computeMinRetention(head))}
 	if current.Head.Root.IsZero() {
 		return next, nil, nil
 	}

@@ -33,6 +33,8 @@ const (
 	Stopped State = "stopped"
 	// Promoted means that a volume has taken its place. It has a problem until the source has confirmed its fence.
 	Promoted State = "promoted"
+	// Switched means that the volume has moved here, and may lack history that the standby retains.
+	Switched State = "switched"
 )
 
 // maxCauseLength bounds text that a peer can choose.
@@ -68,6 +70,9 @@ func (p progress) newReport() report {
 	if p.Promotion.To != 0 {
 		result.Failure.State, result.Watermark = Promoted, p.Promotion.To
 	}
+	if p.Promotion.IsSwitchOver {
+		result.Failure.State = Switched
+	}
 	if p.IsLost {
 		result.Failure.Cause = strings.TrimSuffix("a catalog restore has lost its data, so it needs a new first copy; "+p.Failure.Cause, "; ")
 	}
@@ -83,7 +88,7 @@ func (s *Service) describeFeed(described feed, sourceCluster, standbyCluster str
 		state = Copying
 	}
 	lag := max(0, s.readTime().Sub(cmp.Or(reported.Watermark, described.CreatedAt)))
-	if reported.Failure.State == Promoted {
+	if reported.Failure.State == Promoted || reported.Failure.State == Switched {
 		lag = 0
 	}
 	return Info{

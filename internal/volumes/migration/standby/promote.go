@@ -42,6 +42,8 @@ type promotion struct {
 	Volume id.Volume
 	// IsSettled means that the source has fenced its volume or has withdrawn its grant, and needs no further call.
 	IsSettled bool `cbor:",omitempty"`
+	// IsSwitchOver means that a move has created the volume instead.
+	IsSwitchOver bool `cbor:",omitempty"`
 }
 
 // PromoteRequest holds the parameters of Service.Promote.
@@ -152,6 +154,9 @@ func (s *Service) listMembers(ctx context.Context, names []string, groupHash uin
 }
 
 func newPromotedError(name string, done promotion) error {
+	if done.IsSwitchOver {
+		return fmt.Errorf("%w: the volume of standby %q has moved to this cluster; `varve standby clone` reads the standby's history", volume.ErrExists, name)
+	}
 	return fmt.Errorf("%w: standby %q was promoted to %s; to complete that command, repeat it with the same names and without --at", volume.ErrExists, name, done.To)
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -69,14 +68,10 @@ func (r *Records) replayFeedEvent(lost event) catalog.Option {
 	return func(tx *catalog.Transaction) error {
 		switch name := lost.Feed.Name; lost.Kind {
 		case grantCreated:
-			other, exists, err := r.grants.Read(tx, name)
-			if err != nil || exists && other.Value.CreatedAt > lost.Feed.CreatedAt {
+			if other, _, err := r.grants.Read(tx, name); err != nil || other.Value.CreatedAt > lost.Feed.CreatedAt {
 				return cmp.Or(err, registry.ErrUnchanged)
 			}
-			if exists {
-				err = r.deleteGrant(other.Value)(tx)
-			}
-			return cmp.Or(err, r.putFeed(grantCreated, lost.Feed)(tx))
+			return r.replaceGrant(tx, lost.Feed)
 		case standbyCreated:
 			if _, exists, err := r.standbys.Read(tx, name); err != nil || exists {
 				return cmp.Or(err, registry.ErrUnchanged)
@@ -102,23 +97,45 @@ func (r *Records) replayPromotion(lost event, hasVolume bool) catalog.Option {
 	}
 }
 
-// RebindGrants points each grant to the volume with its name and lineage. A replay gives an arrived volume another ID.
-func (s *Service) RebindGrants(ctx context.Context) error {
+// ReconcileFeeds follows the selection of the owners. It points each grant to the volume with its name and lineage,
+// because a replay gives an arrived volume another ID, and ends the grants and standbys that a switch-over has reversed.
+func (s *Service) ReconcileFeeds(ctx context.Context) error {
 	r := s.Records
 	grants, grantsErr := listValues(ctx, r.grants)
+	standbys, standbysErr := listValues(ctx, r.standbys)
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
-	if err := errors.Join(grantsErr, volumesErr); err != nil {
+	if err := errors.Join(grantsErr, standbysErr, volumesErr); err != nil {
 		return err
 	}
-	volumes = slices.DeleteFunc(volumes, func(record catalog.Volume) bool {
+	var steps []catalog.Option
+	for _, record := range volumes {
+		if standby := standbys[record.Name]; standby.Lineage == record.GetLineage() && !standby.IsPromoted {
+			steps = append(steps, func(tx *catalog.Transaction) error {
+				_, current, err := r.readStandby(tx, standby.Name)
+				return cmp.Or(err, requireFeed(r.standbys, standby)(tx), s.retireStandby(tx, standby, current, false))
+			})
+		}
 		grant := grants[record.Name]
-		return grant.Lineage != record.GetLineage() || grant.Volume == record.ID
-	})
-	return runConcurrently(volumes, func(record catalog.Volume) error {
-		grant := grants[record.Name]
-		rebound := grant
-		rebound.Volume = record.ID
-		_, err := s.Catalog.Transact(ctx, requireFeed(r.grants, grant), r.grants.PutRecord(grant.Name, rebound))
+		if grant.Lineage != record.GetLineage() {
+			continue
+		}
+		if delete(grants, grant.Name); grant.Volume != record.ID {
+			rebound := grant
+			rebound.Volume = record.ID
+			steps = append(steps, func(tx *catalog.Transaction) error {
+				return cmp.Or(requireFeed(r.grants, grant)(tx), r.grants.Write(tx, grant.Name, rebound))
+			})
+		}
+	}
+	for name, grant := range grants {
+		if standby := standbys[name]; standby.Lineage == grant.Lineage && !standby.IsPromoted {
+			steps = append(steps, func(tx *catalog.Transaction) error {
+				return cmp.Or(requireFeed(r.grants, grant)(tx), r.deleteGrant(grant)(tx))
+			})
+		}
+	}
+	return runConcurrently(steps, func(step catalog.Option) error {
+		_, err := s.Catalog.Transact(ctx, step)
 		return err
 	})
 }

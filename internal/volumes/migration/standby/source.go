@@ -121,6 +121,14 @@ func (s *Service) removeGrant(ctx context.Context, grant feed) error {
 	return s.Handovers.CancelEvent(ctx, grant.getEventID())
 }
 
+func (r *Records) replaceGrant(tx *catalog.Transaction, grant feed) error {
+	former, exists, err := r.grants.Read(tx, grant.Name)
+	if exists {
+		err = r.deleteGrant(former.Value)(tx)
+	}
+	return cmp.Or(err, r.putFeed(grantCreated, grant)(tx))
+}
+
 func (r *Records) deleteGrant(grant feed) catalog.Option {
 	return func(tx *catalog.Transaction) error {
 		return errors.Join(r.grants.Remove(tx, grant.Name), r.watermarks.Remove(tx, grant.Name), r.events.Remove(tx, grant.getEventID().String()), catalog.DeletePin(grant.Pin)(tx))

@@ -55,6 +55,8 @@ var (
 	headMethod      = transport.Method{Code: 0x0872, Name: "standby.head"}
 	endMethod       = transport.Method{Code: 0x0873, Name: "standby.end"}
 	supersedeMethod = transport.Method{Code: 0x0874, Name: "standby.supersede"}
+	// The source calls this one before a switch-over.
+	advanceMethod = transport.Method{Code: 0x0878, Name: "standby.advance"}
 )
 
 const (
@@ -99,6 +101,7 @@ func NewService(config Config) *Service {
 	link.Handle(s.Link, headMethod, s.handleHead)
 	link.Handle(s.Link, endMethod, s.handleEnd)
 	link.Handle(s.Link, supersedeMethod, s.handleSupersede)
+	link.Handle(s.Link, advanceMethod, s.handleAdvance)
 	return s
 }
 

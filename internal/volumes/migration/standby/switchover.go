@@ -1,0 +1,239 @@
+package standby
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+)
+
+// A switch-over is a move to the cluster of the volume's standby. The standby first advances to the offered
+// root like to any head. The import then ends it and creates a grant, and the source keeps its root as the new standby.
+
+const (
+	// The source repeats a catch-up that took longer than shortCatchUpTime, for at most maxCatchUpTime.
+	shortCatchUpTime = 400 * time.Millisecond
+	maxCatchUpTime   = 10 * time.Second
+	// sealedHeadTimeout bounds what the standby adds to the pause of a cut-over. After it, the move hydrates like any other.
+	sealedHeadTimeout = 5 * time.Second
+)
+
+type advanceRequest struct {
+	Feed feedRequest
+	Head volume.Head
+}
+
+// CheckMove is a transaction step that refuses the move of record to a cluster other than that of its standby,
+// where a promotion could not fence it. It sets isSwitchOver.
+func (r *Records) CheckMove(record catalog.Volume, peer string, isSwitchOver *bool) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		grant, _, err := r.grants.Read(tx, record.Name)
+		if *isSwitchOver = grant.Value.Volume == record.ID; *isSwitchOver && grant.Value.Peer != peer {
+			return fmt.Errorf("%w: volume %q has one in cluster %q, and moves only there; run `varve standby delete %[2]s` first", ErrRefused, record.Name, grant.Value.Peer)
+		}
+		return err
+	}
+}
+
+// ListCopiedVolumes returns the volumes whose standby in peer has completed its first copy.
+func (s *Service) ListCopiedVolumes(ctx context.Context, peer string) (map[id.Volume]bool, error) {
+	grants, err := s.Records.grants.List(ctx, "")
+	if grants = slices.DeleteFunc(grants, func(grant catalog.Record[feed]) bool { return grant.Value.Peer != peer }); len(grants) == 0 {
+		return nil, err
+	}
+	reports, err := callPeer[map[id.Move]report](ctx, s, peer, peerTimeout, listMethod, struct{}{})
+	isCopied := map[id.Volume]bool{}
+	for _, grant := range grants {
+		isCopied[grant.Value.Volume] = reports[grant.Value.ID].Watermark != 0
+	}
+	return isCopied, err
+}
+
+// CatchUp sends heads to the standby of a volume, if it has one, until one is quick to pull. A failure only lengthens the cut-over.
+func (s *Service) CatchUp(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, maxCatchUpTime)
+	defer cancel()
+	grant, err := s.Records.grants.Get(ctx, name)
+	for duration, previous := time.Hour, 2*time.Hour; err == nil && duration > shortCatchUpTime && duration < previous*3/4; {
+		start, request := time.Now(), advanceRequest{Feed: grant.Value.newRequest()}
+		if request.Head, err = s.Volumes.PublishHead(ctx, grant.Value.Volume, nil); err == nil {
+			_, err = callPeer[struct{}](ctx, s, grant.Value.Peer, maxCatchUpTime, advanceMethod, request)
+		}
+		duration, previous = time.Since(start), duration
+	}
+}
+
+func (s *Service) handleAdvance(ctx context.Context, peer string, request advanceRequest) (struct{}, error) {
+	return struct{}{}, s.advanceTo(ctx, peer, request.Feed, func(previous volume.Head) (volume.Head, bool) {
+		return request.Head, request.Head.Watermark > previous.Watermark
+	})
+}
+
+// StoreSealedHead advances the standby of a volume that peer offers. After a failure, NewArrivalStep keeps the standby as it is.
+func (s *Service) StoreSealedHead(ctx context.Context, peer string, offered catalog.Volume) {
+	storeContext, cancel := context.WithTimeout(ctx, sealedHeadTimeout)
+	defer cancel()
+	request := feedRequest{ID: deriveFeedID(offered.GetLineage(), peer, s.Cluster), Name: offered.Name}
+	if err := s.advanceTo(storeContext, peer, request, func(previous volume.Head) (volume.Head, bool) {
+		return volume.NewHead(offered, previous.Watermark), !hasSealedHead(previous, offered)
+	}); err != nil && ctx.Err() == nil {
+		s.Logger.Warn("a standby lacks the last writes of a volume that switches over, so the move pulls them afterwards", "volume", offered.Name, "error", err)
+	}
+}
+
+func hasSealedHead(head volume.Head, offered catalog.Volume) bool {
+	expected := volume.NewHead(offered, head.Watermark)
+	return head.Root == expected.Root && head.EarliestTime == expected.EarliestTime && head.Watermark == expected.Watermark &&
+		slices.Equal(head.RefusedTimes, expected.RefusedTimes) && head.Has512ByteSectors == expected.Has512ByteSectors
+}
+
+// advanceTo stores the head that selectHead returns, beside the standby's follower. It does not start a first copy.
+func (s *Service) advanceTo(ctx context.Context, peer string, request feedRequest, selectHead func(previous volume.Head) (_ volume.Head, isNew bool)) error {
+	if err := id.ValidateName(request.Name); err != nil {
+		return err
+	}
+	for {
+		standby, standbyErr := s.Records.standbys.Get(ctx, request.Name)
+		current, err := s.Records.progress.Get(ctx, request.Name)
+		if err := ignoreNotFound(cmp.Or(standbyErr, err)); err != nil {
+			return err
+		}
+		if standby.Value.ID != request.ID || standby.Value.Peer != peer || standby.Value.IsPromoted || current.Value.Head.Root.IsZero() {
+			return fmt.Errorf("%w: cluster %q has no complete standby of %q", ErrRefused, s.Cluster, request.Name)
+		}
+		head, isNew := selectHead(current.Value.Head)
+		if !isNew {
+			return nil
+		}
+		steps, err := (&follower{Service: s, standby: standby.Value, isFast: true}).storeHead(ctx, current, head)
+		if err == nil {
+			_, err = s.Catalog.Transact(ctx, steps...)
+		}
+		if !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, catalog.ErrBelowFloor) {
+			return err
+		}
+	}
+}
+
+// RequireNoPromotion is a step of every import. It fails with ErrRefused if this cluster has promoted its standby of offered.
+func (r *Records) RequireNoPromotion(offered catalog.Volume) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		standby, _, err := r.standbys.Read(tx, offered.Name)
+		if err != nil || !standby.Value.IsPromoted || standby.Value.Lineage != offered.GetLineage() {
+			return err
+		}
+		current, _, err := r.progress.Read(tx, offered.Name)
+		if done := current.Value.Promotion; err == nil && !done.IsSwitchOver {
+			return fmt.Errorf("%w: the standby of %q was promoted to %s", ErrRefused, offered.Name, done.To)
+		}
+		return err
+	}
+}
+
+// NewArrivalStep returns the step of the import that turns offered into imported. It ends the standby, and grants one to peer.
+// It sets hasRoot if this cluster has all that offered.Root retains. SaveFeeds must follow.
+func (s *Service) NewArrivalStep(peer string, offered, imported catalog.Volume, hasRoot *bool) catalog.Option {
+	r, grant := s.Records, s.newGrant(imported, peer)
+	return func(tx *catalog.Transaction) error {
+		*hasRoot = false
+		if err := r.replaceGrant(tx, grant); err != nil {
+			return err
+		}
+		standby, current, err := r.readStandby(tx, imported.Name)
+		if err != nil || standby.ID != deriveFeedID(offered.GetLineage(), peer, s.Cluster) || standby.Peer != peer || standby.IsPromoted {
+			return ignoreMissingStandby(err)
+		}
+		*hasRoot = hasSealedHead(current.Head, offered)
+		return s.retireStandby(tx, standby, current, *hasRoot && retainsHistory(offered, current.MinRetention))
+	}
+}
+
+// retainsHistory reports whether the settings of offered, which the source chooses, keep each instant for minRetention.
+func retainsHistory(offered catalog.Volume, minRetention time.Duration) bool {
+	return offered.Retention >= minRetention && offered.DeletedAt == 0 &&
+		!slices.ContainsFunc(offered.RetentionGaps, func(gap clock.Interval) bool { return gap.Earliest <= 0 || gap.Earliest > gap.Latest })
+}
+
+// retireStandby ends a standby whose volume is in this cluster now. Unless isRedundant, it stays for its minimum retention.
+func (s *Service) retireStandby(tx *catalog.Transaction, standby feed, current progress, isRedundant bool) error {
+	if current.Head.Root.IsZero() || isRedundant && len(current.Guards) == 0 {
+		return s.Records.removeStandby(tx, standby, current)
+	}
+	return s.Records.markPromoted(tx, standby, current, promotion{To: current.Head.Watermark, CreatedAt: s.readTime(), IsSettled: true, IsSwitchOver: true})
+}
+
+// NewDepartureStep returns the step of the transaction that removes departed after its switch-over to peer.
+// It ends the grant, and keeps the root as a standby unless another that follows has the name. SaveFeeds must follow.
+func (s *Service) NewDepartureStep(peer string, departed catalog.Volume) catalog.Option {
+	r := s.Records
+	created := s.newStandby(peer, feedRequest{ID: deriveFeedID(departed.GetLineage(), peer, s.Cluster), Name: departed.Name, Lineage: departed.GetLineage()})
+	return func(tx *catalog.Transaction) error {
+		grant, _, err := r.grants.Read(tx, departed.Name)
+		if err == nil && grant.Value.Volume == departed.ID {
+			err = r.deleteGrant(grant.Value)(tx)
+		}
+		if err != nil {
+			return err
+		}
+		var next progress
+		if len(departed.Imports) == 0 {
+			next.Head = volume.NewHead(departed, 0)
+			next.MinRetention = computeMinRetention(next.Head)
+		}
+		switch former, retired, err := r.readStandby(tx, departed.Name); {
+		case errors.Is(err, volume.ErrNotFound):
+		case err != nil:
+			return err
+		case !retired.Promotion.IsSettled || len(retired.Guards) >= maxGuardCount || next.Head.Root.IsZero():
+			return nil
+		default:
+			if err := r.inheritGuards(tx, former, retired, departed, &next); err != nil {
+				return err
+			}
+			created.Volume = former.Volume
+		}
+		err = cmp.Or(r.putFeed(standbyCreated, created)(tx), r.progress.Write(tx, created.Name, next))
+		if err != nil || next.Head.Root.IsZero() {
+			return err
+		}
+		return catalog.SetPin((&follower{standby: created}).newPin(created.Pin, next.Head))(tx)
+	}
+}
+
+// inheritGuards moves what a promoted or switched standby retains to next, unless departed has all of it.
+func (r *Records) inheritGuards(tx *catalog.Transaction, former feed, retired progress, departed catalog.Volume, next *progress) error {
+	if len(retired.Guards) == 0 && retired.Promotion.Volume == departed.ID {
+		return r.removeStandby(tx, former, retired)
+	}
+	next.Guards = append(retired.Guards, guard{Head: retired.Head, Pin: former.Pin, CreatedAt: retired.Promotion.CreatedAt, Reason: "it is an earlier standby of this name"})
+	next.MinRetention = max(next.MinRetention, retired.MinRetention)
+	return r.events.Remove(tx, former.getEventID().String())
+}
+
+// SaveFeeds records the grant and the standby of name, where they exist.
+func (s *Service) SaveFeeds(ctx context.Context, name string) error {
+	for _, feeds := range []*catalog.Collection[feed]{s.Records.grants, s.Records.standbys} {
+		record, err := feeds.Get(ctx, name)
+		if err == nil {
+			err = s.saveEvent(ctx, record.Value.getEventID())
+		}
+		if ignoreNotFound(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func ignoreMissingStandby(err error) error {
+	if errors.Is(err, volume.ErrNotFound) {
+		return nil
+	}
+	return err
+}
