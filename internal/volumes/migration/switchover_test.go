@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -243,38 +244,42 @@ func TestFailBackSendsOnlyTheDifferenceAndProtectsTheVolumeAgain(t *testing.T) {
 }
 
 func TestRestoresAfterASwitchOverKeepOneOwnerAndItsStandby(t *testing.T) {
-	for _, restored := range []string{"a", "b", "ab"} {
+	for _, restoredNames := range []string{"a", "b", "ab"} {
 		for _, moveCount := range []int{1, 2} {
 			for _, hasStandbyInBackup := range []bool{false, true} {
-				t.Run(fmt.Sprint(restored, moveCount, hasStandbyInBackup), func(t *testing.T) {
-					runWithPair(t, false, func(m *volumeModel, source, target *testCluster) {
+				t.Run(fmt.Sprint(restoredNames, moveCount, hasStandbyInBackup), func(t *testing.T) {
+					runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 						if hasStandbyInBackup {
-							m.createStandby(source, target)
+							m.createStandby(a, b)
 						}
-						backups := map[*testCluster]catalog.Backup{}
-						for _, c := range m.clusters {
-							if bytes.Contains([]byte(restored), []byte(c.name)) {
-								backups[c] = c.createBackup()
-							}
-						}
-						m.createStandby(source, target)
-						for range moveCount {
-							m.writeAndSnapshot(source)
-							m.moveAndSettle(source, target.name)
-							source, target = target, source
-						}
-						m.collectGarbage()
-						for c, backup := range backups {
-							c.crashAndRestore(backup)
-						}
-						m.waitUntilSettled()
-						m.requireOwner(source, m.getLastWriteNumber())
-						m.waitForStandby(target)
-						m.collectGarbage()
-						m.cloneStandby(target, m.getLastWriteNumber())
+						m.switchOverAndRestore(a, b, moveCount, restoredNames)
 					})
 				})
 			}
 		}
 	}
+}
+
+func (m *volumeModel) switchOverAndRestore(source, target *testCluster, moveCount int, restoredNames string) {
+	backups := map[*testCluster]catalog.Backup{}
+	for _, c := range m.clusters {
+		if strings.Contains(restoredNames, c.name) {
+			backups[c] = c.createBackup()
+		}
+	}
+	m.createStandby(source, target)
+	for range moveCount {
+		m.writeAndSnapshot(source)
+		m.moveAndSettle(source, target.name)
+		source, target = target, source
+	}
+	m.collectGarbage()
+	for c, backup := range backups {
+		c.crashAndRestore(backup)
+	}
+	m.waitUntilSettled()
+	m.requireOwner(source, m.getLastWriteNumber())
+	m.waitForStandby(target)
+	m.collectGarbage()
+	m.cloneStandby(target, m.getLastWriteNumber())
 }

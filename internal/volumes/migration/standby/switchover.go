@@ -212,7 +212,7 @@ func (r *Records) inheritGuards(tx *catalog.Transaction, former feed, retired pr
 	if len(retired.Guards) == 0 && retired.Promotion.Volume == departed.ID {
 		return r.removeStandby(tx, former, retired)
 	}
-	next.Guards = append(retired.Guards, guard{Head: retired.Head, Pin: former.Pin, CreatedAt: retired.Promotion.CreatedAt, Reason: "it is an earlier standby of this name"})
+	next.Guards = append(slices.Clip(retired.Guards), guard{Head: retired.Head, Pin: former.Pin, CreatedAt: retired.Promotion.CreatedAt, Reason: "it is an earlier standby of this name"})
 	next.MinRetention = max(next.MinRetention, retired.MinRetention)
 	return r.events.Remove(tx, former.getEventID().String())
 }
