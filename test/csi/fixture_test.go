@@ -43,6 +43,7 @@ func startCluster(t testing.TB, upArguments ...string) *harness.Cluster {
 // driverProcess is a `varve csi` with a credential of the CSI role.
 type driverProcess struct {
 	spec.ControllerClient
+	spec.GroupControllerClient
 	spec.NodeClient
 	endpoint    string
 	configPath  string
@@ -85,6 +86,7 @@ func (d *driverProcess) startProcess(t testing.TB, environment ...string) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
 	d.ControllerClient, d.NodeClient = spec.NewControllerClient(connection), spec.NewNodeClient(connection)
+	d.GroupControllerClient = spec.NewGroupControllerClient(connection)
 	harness.WaitUntil(t, "the driver is ready", func() bool {
 		connection.ResetConnectBackoff()
 		_, err := spec.NewIdentityClient(connection).Probe(t.Context(), &spec.ProbeRequest{})

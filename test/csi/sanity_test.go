@@ -20,14 +20,10 @@ var unadvertisedSkipReasons = []string{
 	"ControllerGetNodeInfo not supported",
 	"ControllerGetVolumeHealth not supported",
 	"ControllerListVolumeHealth not supported",
-	"ControllerModifyVolume not supported",
 	"ControllerPublishVolume not supported",
 	"ControllerUnpublishVolume not supported",
 	"GetCapacity not supported",
 	"GetSnapshot not supported",
-	"GroupControllerService not supported",
-	"Modify Volume not supported",
-	"Modify volume not supported",
 	"NodeGetInfo.controller_get_node_info field not supported",
 	"NodeGetStorageHealth not supported",
 	"NodeGetVolumeHealth not supported",
@@ -53,6 +49,7 @@ func TestSanity(t *testing.T) {
 		config.TargetPath, config.StagingPath = filepath.Join(directory, "target"), filepath.Join(directory, "staging")
 		config.TestVolumeSize, config.TestVolumeExpandSize = volumeSize, selectGrownSize(t, filesystem)
 		config.TestVolumeParameters = map[string]string{"retention": "36h"}
+		config.TestVolumeMutableParameters = map[string]string{"maxWritesPerSecond": "100000"}
 		if filesystem == rawBlock {
 			config.Address, config.TestVolumeAccessType = startDriver(t, cluster, "a-0").endpoint, "block"
 		} else {

@@ -32,6 +32,12 @@ type sidecarFixture struct {
 	driver *driverProcess
 }
 
+func requireSidecars(t *testing.T) {
+	if _, err := exec.LookPath("csi-provisioner"); err != nil {
+		t.Skip("add the output of test/kubernetes/install-sidecars.sh to PATH")
+	}
+}
+
 func startSidecarFixture(t *testing.T, plane *controlplane.ControlPlane, cluster *harness.Cluster, node string) sidecarFixture {
 	plane.InstallSnapshotCRDs()
 	f := sidecarFixture{claimFixture: newClaimFixture(t, plane)}
@@ -40,6 +46,7 @@ func startSidecarFixture(t *testing.T, plane *controlplane.ControlPlane, cluster
 	flags := []string{"--kubeconfig", f.CreateKubeconfig("varve-csi-controller"), "--csi-address", f.driver.endpoint, "--retry-interval-max=1s", "--extra-create-metadata"}
 	harness.StartDaemon(t, "csi-provisioner", append(flags, "--default-fstype=ext4")...)
 	harness.StartDaemon(t, "csi-snapshotter", flags...)
+	harness.StartDaemon(t, "csi-resizer", flags[:len(flags)-1]...)
 	harness.StartDaemon(t, "snapshot-controller", "--kubeconfig", f.KubeconfigPath)
 	return f
 }
@@ -52,9 +59,7 @@ func (f sidecarFixture) waitForVolume(claim string) testVolume {
 }
 
 func TestStatefulSetMovesUnchanged(t *testing.T) {
-	if _, err := exec.LookPath("csi-provisioner"); err != nil {
-		t.Skip("add the output of test/kubernetes/install-sidecars.sh to PATH")
-	}
+	requireSidecars(t)
 	clusters := startCluster(t, "--clusters", "a,b")
 	east := startSidecarFixture(t, controlplane.Start(t), clusters, "a-0")
 	west := startSidecarFixture(t, controlplane.StartSecond(t), clusters.SelectCluster("b"), "b-0")

@@ -181,10 +181,12 @@ func (x *CreateSnapshotRequest) GetExclusive() bool {
 }
 
 type CreateGroupSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Selector      string                 `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	At            *Instant               `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set either selector or volumes.
+	Selector      string   `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
+	Name          string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	At            *Instant `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	Volumes       []string `protobuf:"bytes,4,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *CreateGroupSnapshotRequest) GetName() string {
 func (x *CreateGroupSnapshotRequest) GetAt() *Instant {
 	if x != nil {
 		return x.At
+	}
+	return nil
+}
+
+func (x *CreateGroupSnapshotRequest) GetVolumes() []string {
+	if x != nil {
+		return x.Volumes
 	}
 	return nil
 }
@@ -530,11 +539,12 @@ const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\x12\x1c\n" +
-	"\texclusive\x18\x04 \x01(\bR\texclusive\"o\n" +
+	"\texclusive\x18\x04 \x01(\bR\texclusive\"\x89\x01\n" +
 	"\x1aCreateGroupSnapshotRequest\x12\x1a\n" +
 	"\bselector\x18\x01 \x01(\tR\bselector\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\"O\n" +
+	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\x12\x18\n" +
+	"\avolumes\x18\x04 \x03(\tR\avolumes\"O\n" +
 	"\x1bCreateGroupSnapshotResponse\x120\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"\x97\x01\n" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +

@@ -82,10 +82,12 @@ storageClasses:
     retention: 7d
     # sectorSize: 4096
     # standbyCluster: west
+    # maxWritesPerSecond: 5000
+    # maxWriteBytesPerSecond: 100MiB
     reclaimPolicy: Delete
     isDefault: false
     # Without discard, deleted files keep their blocks in the pool. For XFS, the driver trims instead of passing it to the kernel.
     mountOptions: [discard]
 
-# Snapshots need the VolumeSnapshot CRDs and the snapshot controller. They are on if the CRDs are installed.
+# Snapshots and group snapshots need their CRDs and the snapshot controller. They are on if the CRDs are installed.
 snapshotClassName: varve

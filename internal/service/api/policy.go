@@ -59,7 +59,7 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_RestoreVolume_FullMethodName:  {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_UndeleteVolume_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SetRetention_FullMethodName:   {roles: operators, isAudited: true, ordersAttempts: true},
-	varvev1.VolumeService_SetWriteLimits_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.VolumeService_SetWriteLimits_FullMethodName: {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SetHold_FullMethodName:        {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SetClusterHold_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_LockCluster_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},

@@ -30,10 +30,10 @@ import (
 const (
 	readOnlyMethods = "Ping GetStatus CheckStop GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings ListViews ListStandbys "
 	csiMethods      = readOnlyMethods +
-		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot CreateGroupSnapshot DeleteSnapshot " +
+		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume SetWriteLimits DeleteVolume UpdateLabels CreateSnapshot CreateGroupSnapshot DeleteSnapshot " +
 		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan CreateStandby "
 	operatorMethods = csiMethods +
-		"UndeleteVolume MapOffset SetRetention SetWriteLimits SetHold SetClusterHold CollectGarbage Scrub SetMaintenance ListAuditRecords ListRevocations " +
+		"UndeleteVolume MapOffset SetRetention SetHold SetClusterHold CollectGarbage Scrub SetMaintenance ListAuditRecords ListRevocations " +
 		"CheckPeer GetLastAborts PrepareMove CommitMove AbortMove UndeleteSnapshot CloneStandby DeleteStandby "
 )
 

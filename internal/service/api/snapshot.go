@@ -41,14 +41,14 @@ func (s *snapshotService) CreateSnapshot(ctx context.Context, request *varvev1.C
 }
 
 func (s *snapshotService) CreateGroupSnapshot(ctx context.Context, request *varvev1.CreateGroupSnapshotRequest) (*varvev1.CreateGroupSnapshotResponse, error) {
-	if request.Selector == "" {
-		return nil, status.Error(codes.InvalidArgument, "selector is empty")
+	if (request.Selector == "") == (len(request.Volumes) == 0) {
+		return nil, status.Error(codes.InvalidArgument, "set either selector or volumes")
 	}
 	selector, err := labels.ParseSelector(request.Selector)
 	if err != nil {
 		return nil, err
 	}
-	snapshots, err := s.Volumes.CreateGroupSnapshot(ctx, selector, request.Name, parseInstant(request.At))
+	snapshots, err := s.Volumes.CreateGroupSnapshot(ctx, volume.Selection{Selector: selector, Names: request.Volumes}, request.Name, parseInstant(request.At))
 	response := &varvev1.CreateGroupSnapshotResponse{}
 	for _, snapshot := range snapshots {
 		response.Snapshots = append(response.Snapshots, formatSnapshot(snapshot))

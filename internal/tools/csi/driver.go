@@ -95,6 +95,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	if d.ServesController {
 		spec.RegisterControllerServer(server, &controllerService{driver: d})
+		spec.RegisterGroupControllerServer(server, &groupService{driver: d})
 		if d.Kubernetes != nil {
 			tasks.Go(func() { d.runRollbacks(ctx) })
 			tasks.Go(func() { d.trackBindings(ctx) })

@@ -24,6 +24,9 @@ func (s *identityService) GetPluginCapabilities(context.Context, *spec.GetPlugin
 		{Type: &spec.PluginCapability_Service_{
 			Service: &spec.PluginCapability_Service{Type: spec.PluginCapability_Service_CONTROLLER_SERVICE},
 		}},
+		{Type: &spec.PluginCapability_Service_{
+			Service: &spec.PluginCapability_Service{Type: spec.PluginCapability_Service_GROUP_CONTROLLER_SERVICE},
+		}},
 		{Type: &spec.PluginCapability_VolumeExpansion_{
 			VolumeExpansion: &spec.PluginCapability_VolumeExpansion{Type: spec.PluginCapability_VolumeExpansion_ONLINE},
 		}},

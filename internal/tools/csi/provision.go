@@ -31,6 +31,7 @@ type provisionRequest struct {
 	minSizeBytes uint64
 	source       *spec.VolumeContentSource
 	labels       map[string]string
+	limits       writeLimits
 }
 
 func (s *controllerService) CreateVolume(ctx context.Context, request *spec.CreateVolumeRequest) (*spec.CreateVolumeResponse, error) {
@@ -44,6 +45,9 @@ func (s *controllerService) CreateVolume(ctx context.Context, request *spec.Crea
 	}
 	defer unlock()
 	volume, err := s.provisionVolume(ctx, parsed)
+	if err == nil {
+		err = s.setInitialLimits(ctx, volume, parsed.limits)
+	}
 	if err == nil && parsed.standbyCluster != "" && !volume.HasMoved { // A volume that has arrived may need its blocks for days.
 		err = s.createStandby(ctx, volume.Name, parsed.standbyCluster)
 	}
@@ -81,6 +85,9 @@ func (s *controllerService) parseCreateRequest(request *spec.CreateVolumeRequest
 		return parsed, status.Error(codes.InvalidArgument, "volume_content_source has neither a snapshot_id nor a volume_id")
 	}
 	if parsed.volumeParameters, err = parseVolumeParameters(request.Parameters); err != nil {
+		return parsed, err
+	}
+	if err := cmp.Or(parsed.limits.applyParameters(request.Parameters), parsed.limits.applyMutableParameters(request.MutableParameters)); err != nil {
 		return parsed, err
 	}
 	parsed.labels = map[string]string{

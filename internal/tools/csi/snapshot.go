@@ -96,8 +96,12 @@ func newMissingSnapshotError(snapshotID string) error {
 }
 
 func formatSnapshot(snapshot *varvev1.Snapshot) *spec.Snapshot {
-	return &spec.Snapshot{
+	formatted := &spec.Snapshot{
 		SnapshotId: formatSnapshotID(snapshot), SourceVolumeId: snapshot.Volume,
 		SizeBytes: int64(snapshot.SizeBytes), CreationTime: snapshot.Time, ReadyToUse: true,
 	}
+	if groupNamePattern.MatchString(snapshot.Name) {
+		formatted.GroupSnapshotId = snapshot.Name
+	}
+	return formatted
 }

@@ -109,7 +109,7 @@ func parseVolumeParameters(parameters map[string]string) (volumeParameters, erro
 		}
 		parsed.standbyCluster = text
 	}
-	return parsed, rejectUnknownParameters(parameters, retentionParameter, sectorSizeParameter, standbyClusterParameter)
+	return parsed, rejectUnknownParameters(parameters, retentionParameter, sectorSizeParameter, standbyClusterParameter, maxWritesParameter, maxWriteBytesParameter)
 }
 
 func rejectUnknownParameters(parameters map[string]string, knownKeys ...string) error {

@@ -19,9 +19,15 @@ import (
 // ErrGroupsUnsupported reports a cluster whose nodes might show the staged snapshots of a group.
 var ErrGroupsUnsupported = errors.New("a group snapshot needs cluster version 3; finish the upgrade, or snapshot each volume by name with one --at")
 
-// CreateGroupSnapshot gives each volume that selector matches, and that existed at the instant, a snapshot of that instant.
+// Selection is the volumes in Names, or else those that Selector matches.
+type Selection struct {
+	Selector labels.Selector
+	Names    []string
+}
+
+// CreateGroupSnapshot gives each volume that is selected, and that existed at the instant, a snapshot of that instant.
 // After any failure, either all of them have it, or none has gained it. An existing one counts as in CreateSnapshot.
-func (s *Snapshots) CreateGroupSnapshot(ctx context.Context, selector labels.Selector, name string, at Instant) (_ []Snapshot, err error) {
+func (s *Snapshots) CreateGroupSnapshot(ctx context.Context, selection Selection, name string, at Instant) (_ []Snapshot, err error) {
 	defer translateError(&err)
 	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
 		return nil, err
@@ -29,10 +35,10 @@ func (s *Snapshots) CreateGroupSnapshot(ctx context.Context, selector labels.Sel
 	if !s.config.hasClusterVersion(version.Cluster3) {
 		return nil, ErrGroupsUnsupported
 	}
-	if committed, err := s.findCommittedGroup(ctx, selector, name); err != nil || len(committed) > 0 {
+	if committed, err := s.findCommittedGroup(ctx, selection, name); err != nil || len(committed) > 0 {
 		return committed, err
 	}
-	volumes, err := s.listSelectedVolumes(ctx, selector)
+	volumes, err := s.listSelectedVolumes(ctx, selection)
 	if err == nil && at == (Instant{}) {
 		at.Time, err = s.selectGroupPresent(ctx)
 	}
@@ -62,13 +68,23 @@ func (s *Snapshots) isInFuture(stamp clock.Timestamp) bool {
 	return stamp > s.config.Clock.ReadInterval().Latest
 }
 
-func (s *Snapshots) listSelectedVolumes(ctx context.Context, selector labels.Selector) ([]Info, error) {
-	volumes, err := s.registry.List(ctx, ListRequest{})
-	return slices.DeleteFunc(volumes, func(volume Info) bool { return !selector.Matches(volume.Labels) }), err
+func (s *Snapshots) listSelectedVolumes(ctx context.Context, selection Selection) (volumes []Info, err error) {
+	if len(selection.Names) == 0 {
+		volumes, err = s.registry.List(ctx, ListRequest{})
+		return slices.DeleteFunc(volumes, func(volume Info) bool { return !selection.Selector.Matches(volume.Labels) }), err
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(selection.Names))) {
+		volume, err := s.registry.Get(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		volumes = append(volumes, volume)
+	}
+	return volumes, nil
 }
 
 // findCommittedGroup returns the snapshots of the selected volumes if an earlier attempt of the request has committed its group.
-func (s *Snapshots) findCommittedGroup(ctx context.Context, selector labels.Selector, name string) (committed []Snapshot, _ error) {
+func (s *Snapshots) findCommittedGroup(ctx context.Context, selection Selection, name string) (committed []Snapshot, _ error) {
 	attempt := catalog.GetAttempt(ctx)
 	if attempt.Number == 0 {
 		return nil, nil
@@ -85,7 +101,7 @@ func (s *Snapshots) findCommittedGroup(ctx context.Context, selector labels.Sele
 			members[record.Volume] = record
 		}
 	}
-	volumes, err := s.listSelectedVolumes(ctx, selector)
+	volumes, err := s.listSelectedVolumes(ctx, selection)
 	for _, volume := range volumes {
 		if record, isMember := members[volume.ID]; isMember {
 			committed = append(committed, newSnapshot(volume.Name, record))

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/labels"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/volume"
@@ -19,7 +18,7 @@ import (
 const groupSnapshotName = "group"
 
 func (f *fixture) snapshotAllVolumes(ctx context.Context) ([]volume.Snapshot, error) {
-	return f.manager.CreateGroupSnapshot(ctx, labels.Selector{}, groupSnapshotName, volume.Instant{})
+	return f.manager.CreateGroupSnapshot(ctx, volume.Selection{}, groupSnapshotName, volume.Instant{})
 }
 
 func (f *fixture) countGroupSnapshots() int {

@@ -21,12 +21,20 @@ mountOptions: {{ dig "mountOptions" (list "discard") $class | toJson }}
 parameters:
   csi.storage.k8s.io/fstype: {{ $class.fsType | default "ext4" | quote }}
   retention: {{ $class.retention | default "7d" | quote }}
-  {{- with $class.sectorSize }}
-  sectorSize: {{ quote . }}
+  {{- range $key := list "sectorSize" "standbyCluster" "maxWritesPerSecond" "maxWriteBytesPerSecond" }}
+  {{- with get $class $key }}
+  {{ $key }}: {{ toJson . | trimAll "\"" | quote }}
   {{- end }}
-  {{- with $class.standbyCluster }}
-  standbyCluster: {{ quote . }}
   {{- end }}
+{{- end }}
+{{- if .Capabilities.APIVersions.Has "groupsnapshot.storage.k8s.io/v1" }}
+---
+apiVersion: groupsnapshot.storage.k8s.io/v1
+kind: VolumeGroupSnapshotClass
+metadata:
+  name: {{ quote .Values.snapshotClassName }}
+driver: csi.varve.io
+deletionPolicy: Delete
 {{- end }}
 {{- if include "varve.hasSnapshots" . }}
 ---
