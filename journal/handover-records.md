@@ -59,3 +59,16 @@ Each of ten mutations of the code fails a test.
 Four expectations changed. An incomplete arrival has the name, and the older copy is renamed. An arrival that left under another name is not duplicated by a second restore.
 A restored source collects garbage during a hydration, and the test checks the data afterwards. `TestLostRangeHasNoTimeout` claims its volume, because nodes are down.
 The check of stored fields exempts the records of the former inference.
+
+## A false claim
+
+A false `cluster claim` left two owners for good. It now wins like a promotion with `--source-is-stopped`, and the other copy is superseded.
+
+| Option | Against |
+| --- | --- |
+| The claim starts a new lineage, as a promotion does | Most claims are true. The volume's standby would belong to an ended lineage, and a second restore would rename the only copy. |
+| One above the highest known epoch, as before | The unknown owner may have any epoch, so a notice cannot tell it from the claimed volume after a later move. |
+| The epoch comes from the time of the claim (chosen) | Of two claims within the skew of two clusters, either can win. |
+
+The notice is stored and sent to every peer, because the first contact may be a pairing months later. A cluster stores it only if it has
+fenced a copy or has passed the lineage on, so it follows the moves. Only a volume that has arrived by a move can be fenced.

@@ -16,7 +16,8 @@ func newClusterClaimCommand(app *application) *cobra.Command {
 		Use:   "claim (NAME... | --all)",
 		Short: "Declare this cluster the owner of volumes that a catalog restore left unconfirmed",
 		Long: `Declare this cluster the owner of volumes that a catalog restore left unconfirmed, so that they attach.
-First check that no other cluster has them: if one does, both accept writes, which are never merged.
+First check that no other cluster has them: if one does, it accepts writes until the clusters
+are in contact, and is then fenced and renamed to NAME-superseded-ID. Its writes are never merged.
 "varve cluster status" names the unconfirmed volumes and what they wait for.`,
 		Example: "  varve cluster claim orders orders-wal",
 		Args:    acceptNames(cobra.ArbitraryArgs),

@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/export/blockio"
+	"github.com/varve-storage/varve/internal/volumes/migration/ownership"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -101,5 +104,69 @@ func TestPairingBeforeTheClaimRecoversTheMovesWithThatPeer(t *testing.T) {
 		require.ElementsMatch(t, []string{"local", volumeName}, claimedNames)
 		f.collectGarbage()
 		model.requireExactHistory(model.getOnlyCopy(), 1)
+	})
+}
+
+// claimFalsely restores a, whose volume has moved since, without any trace of that move.
+func (m *volumeModel) claimFalsely(a *testCluster, backup catalog.Backup, peer *testCluster) {
+	require.NoError(m.t, peer.RemovePeer(m.ctx, a.name))
+	a.crashNodes()
+	a.eraseRecords()
+	a.restoreCatalog(backup)
+	a.startNodes()
+	_, err := a.ClaimVolumes(m.ctx, []string{volumeName})
+	require.NoError(m.t, err)
+}
+
+func TestFalseClaimFencesTheOwnerAtTheFirstContact(t *testing.T) {
+	for name, hasMovedOn := range map[string]bool{"at the peer": false, "behind the peer": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+				backup, owner := a.createBackup(), b
+				m.moveAndSettle(a, b.name)
+				if hasMovedOn {
+					owner = m.startCluster(&testCluster{name: "c"})
+					m.pairClusters(b, owner)
+					m.moveAndSettle(b, owner.name)
+				}
+				ownerBackup := owner.createBackup()
+				m.claimFalsely(a, backup, b)
+				m.writeBlock(owner)
+				writer := owner.attachVolume(volumeName)
+				m.pairClusters(a, b)
+				superseded := owner.waitUntilSuperseded()
+				time.Sleep(time.Second)
+				require.Error(m.t, blockio.Read(m.ctx, writer, 0, make([]byte, block.Size)))
+				late, err := m.readWriteNumber(volumeCopy{owner, superseded}, volume.Instant{})
+				require.NoError(m.t, err)
+				require.Equal(m.t, 2, late)
+
+				// Both clusters remember the claim, and it does not fence the claimed volume after a move.
+				m.waitUntilSettled()
+				owner.crashAndRestore(ownerBackup)
+				a.crashAndRestore(backup)
+				m.waitUntilSettled()
+				m.requireOwner(a, 1)
+				m.moveAndSettle(a, b.name)
+				a.crashNodes()
+				a.startNodes()
+				time.Sleep(10 * time.Second)
+				m.requireOwner(b, 1)
+			})
+		})
+	}
+}
+
+func TestPeerCannotClaimAVolumeThatHasNeverMoved(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		record, err := a.Catalog.GetVolumeByName(m.ctx, volumeName)
+		require.NoError(m.t, err)
+		claim := ownership.Claim{Cluster: b.name, Name: volumeName, Lineage: record.GetLineage(), Epoch: ownership.GetClaimEpoch(b.readTime())}
+		_, err = callPeer[struct{}](m.ctx, b.core, a.name, claimMethod, []ownership.Claim{claim})
+		require.NoError(m.t, err)
+		m.requireOwner(a, 1)
+		claims, err := a.listClaims(m.ctx, false)
+		require.NoError(m.t, err)
+		require.Empty(m.t, claims)
 	})
 }

@@ -21,6 +21,7 @@ const (
 // expirer deletes the records of old moves.
 type expirer struct {
 	*core
+	claimLog *claimLog
 }
 
 func (s *expirer) expireOutcomesPeriodically(ctx context.Context) error {
@@ -94,6 +95,9 @@ func (s *expirer) selectExpiredMoves(ctx context.Context, moveIDs []id.Move) ([]
 	unknown, unknownErr := s.Registry.SelectUnknownMoves(ctx, moveIDs)
 	if unknownErr == nil {
 		unknown, unknownErr = s.Standbys.Records.SelectUnknownEvents(ctx, unknown)
+	}
+	if unknownErr == nil {
+		unknown, unknownErr = s.claimLog.events.SelectUnknown(ctx, unknown)
 	}
 	if len(unknown) == 0 {
 		return nil, unknownErr

@@ -63,21 +63,31 @@ func TestUndecidedDepartureToAnUnpairedPeerNeedsAClaim(t *testing.T) {
 		a.crashNodes()
 		b.crashNodes()
 		m.gate.open()
-		for range 2 {
+		restoreWithoutPeer := func() {
 			a.restoreCatalog(backup)
 			a.startNodes()
 			require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+		}
+		for range 2 {
+			restoreWithoutPeer()
 			require.Contains(m.t, a.requireUnconfirmed(volumeName), `1 volumes are unconfirmed, including ["db"]`)
 			_, err = a.Volumes.Attach(m.ctx, volume.AttachRequest{Name: "local"})
 			require.NoError(m.t, err)
-
-			_, err = a.ClaimVolumes(m.ctx, []string{volumeName})
-			require.NoError(m.t, err)
-			require.Empty(m.t, a.describeRecovery())
-			require.EqualValues(m.t, 2, a.getVolume().OwnershipEpoch, "a claim must exceed the offered epoch")
-			m.requireExactHistory(volumeCopy{a, a.getVolume()}, 1)
 			a.crashNodes()
 		}
+		a.startNodes()
+		_, err = a.ClaimVolumes(m.ctx, []string{volumeName})
+		require.NoError(m.t, err)
+		require.Empty(m.t, a.describeRecovery())
+		claimedEpoch := a.getVolume().OwnershipEpoch
+		require.Greater(m.t, claimedEpoch, id.OwnershipEpoch(1), "a claim must exceed the offered epoch")
+		m.requireExactHistory(volumeCopy{a, a.getVolume()}, 1)
+
+		a.crashNodes()
+		restoreWithoutPeer()
+		m.waitUntil("the recorded claim confirms the volume", func() bool { return a.describeRecovery() == "" })
+		require.Equal(m.t, claimedEpoch, a.getVolume().OwnershipEpoch)
+		m.requireExactHistory(volumeCopy{a, a.getVolume()}, 1)
 	})
 }
 

@@ -91,6 +91,7 @@ type Service struct {
 	*reporter
 	*driver
 	*historyExchange
+	*claimLog
 	*replayer
 	*ownerSelector
 	*recovery
@@ -109,10 +110,11 @@ func NewService(config Config) *Service {
 	s.reporter = &reporter{core: s.core}
 	s.driver = &driver{core: s.core, source: s.source, destination: s.destination, hydrator: s.hydrator, steps: stepTracker{steps: map[stepKey]stepProgress{}}}
 	s.historyExchange = &historyExchange{core: s.core, source: s.source, destination: s.destination}
-	s.replayer = &replayer{core: s.core, source: s.source, destination: s.destination, hydrator: s.hydrator, historyExchange: s.historyExchange}
-	s.ownerSelector = &ownerSelector{core: s.core, historyExchange: s.historyExchange}
-	s.recovery = &recovery{core: s.core, replayer: s.replayer, ownerSelector: s.ownerSelector}
-	s.expirer = &expirer{core: s.core}
+	s.claimLog = newClaimLog(s.core)
+	s.replayer = &replayer{core: s.core, source: s.source, destination: s.destination, hydrator: s.hydrator, historyExchange: s.historyExchange, claimLog: s.claimLog}
+	s.ownerSelector = &ownerSelector{core: s.core, historyExchange: s.historyExchange, claimLog: s.claimLog}
+	s.recovery = &recovery{core: s.core, replayer: s.replayer, ownerSelector: s.ownerSelector, claimLog: s.claimLog}
+	s.expirer = &expirer{core: s.core, claimLog: s.claimLog}
 	s.pairing = &pairing{core: s.core, admission: s.admission, source: s.source, destination: s.destination, hydrator: s.hydrator, replayer: s.replayer}
 	s.config = hydration.Config{
 		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index, OnProgress: s.steps.recordStoredBatch,
@@ -134,6 +136,7 @@ func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error {
 		return (&earlierMoveRecorder{core: s.core, hydrator: s.hydrator}).recordEarlierMovesOnce(ctx)
 	})
+	group.Go(func() error { return s.deliverClaims(ctx) })
 	restoreChanged := make(chan struct{}, 1)
 	group.Go(func() error { return s.Catalog.WatchRestore(ctx, func() { notify.Send(restoreChanged) }) })
 	group.Go(func() error { return s.recoverAfterRestores(ctx, restoreChanged) })

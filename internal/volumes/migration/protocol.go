@@ -107,6 +107,7 @@ func (s *Service) registerHandlers() {
 	link.Handle(s.Link, manifestMethod, s.handleManifest)
 	link.Handle(s.Link, manifestPageMethod, s.handleManifestPage)
 	link.Handle(s.Link, searchMethod, requireReplayedMoves(s, s.handleSearch))
+	link.Handle(s.Link, claimMethod, requireReplayedMoves(s, s.handleClaims))
 	link.Handle(s.Link, gatewaysMethod, s.handleGateways)
 	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)
 }

@@ -23,6 +23,7 @@ type recovery struct {
 	*core
 	replayer      *replayer
 	ownerSelector *ownerSelector
+	claimLog      *claimLog
 }
 
 // recoverAfterRestores brings a restored catalog into agreement with the handover records and the other clusters,
@@ -82,6 +83,7 @@ func (s *recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore
 
 // ClaimVolumes makes this cluster the owner of the unconfirmed volumes in names, or of all if names is empty.
 // It refuses a volume that is known to have another owner, or omits it from all. It returns the names that it has confirmed.
+// An unknown owner is fenced at its first contact with this cluster.
 func (s *recovery) ClaimVolumes(ctx context.Context, names []string) (claimedNames []string, _ error) {
 	restore, restoreErr := s.Catalog.GetRestore(ctx)
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
@@ -107,10 +109,13 @@ func (s *recovery) ClaimVolumes(ctx context.Context, names []string) (claimedNam
 		return nil, err
 	}
 	var owners []ownership.Decision
+	var claims []ownership.Claim
 	for _, decided := range decisions {
 		if decided.Verdict == ownership.VerdictOwn || decided.Verdict == ownership.VerdictUnproved {
-			decided.Epoch = decided.HighestEpoch + 1
-			owners, claimedNames = append(owners, decided), append(claimedNames, decided.Volume.GetClaimedName())
+			claim := ownership.Claim{Cluster: s.Cluster, Name: decided.Volume.GetClaimedName(), Lineage: decided.Volume.GetLineage(), PreviousEpoch: decided.Epoch}
+			claim.Epoch = max(decided.HighestEpoch+1, ownership.GetClaimEpoch(s.readTime()))
+			decided.Epoch = claim.Epoch
+			owners, claims, claimedNames = append(owners, decided), append(claims, claim), append(claimedNames, claim.Name)
 		}
 	}
 	for _, decided := range decisions {
@@ -118,6 +123,9 @@ func (s *recovery) ClaimVolumes(ctx context.Context, names []string) (claimedNam
 			return nil, fmt.Errorf("%w: volume %q has moved to cluster %q since the backup; this copy is removed or renamed once every node and peer has answered or is removed",
 				ErrWrongState, name, decided.Successors[0])
 		}
+	}
+	if err := s.claimLog.recordClaims(ctx, restore, claims); err != nil {
+		return nil, err
 	}
 	if err := s.ownerSelector.confirmOwners(ctx, restore, owners); err != nil {
 		return nil, err

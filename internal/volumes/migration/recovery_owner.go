@@ -36,6 +36,7 @@ type searchResult struct {
 type ownerSelector struct {
 	*core
 	historyExchange *historyExchange
+	claimLog        *claimLog
 }
 
 func (s *ownerSelector) handleSearch(ctx context.Context, _ string, request searchRequest) (searchResult, error) {
@@ -49,13 +50,14 @@ func (s *ownerSelector) searchClusters(ctx context.Context, request searchReques
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
 	records, recordsErr := s.historyExchange.listRecords(ctx, restore.IsReplaying())
 	successors, successorsErr := s.Standbys.ListEndedLineages(ctx, restore.IsReplaying())
+	claims, claimsErr := s.claimLog.listClaims(ctx, restore.IsReplaying())
 	peers, peersErr := s.Registry.ListPeers(ctx)
-	for _, err := range []error{restoreErr, volumesErr, recordsErr, successorsErr, peersErr} {
+	for _, err := range []error{restoreErr, volumesErr, recordsErr, successorsErr, claimsErr, peersErr} {
 		if err != nil && !errors.Is(err, handover.ErrUnreadable) { // Only a claim searches during the replay, and it replaces such a record.
 			return result, err
 		}
 	}
-	result.Findings = ownership.DescribeCluster(s.Cluster, request.Lineages, volumes, slices.Collect(maps.Values(records)))
+	result.Findings = ownership.DescribeCluster(s.Cluster, request.Lineages, volumes, slices.Collect(maps.Values(records)), claims)
 	result.Findings.AddPromotions(request.Lineages, successors)
 	var targets []string
 	for _, peer := range peers {

@@ -36,6 +36,7 @@ type replayer struct {
 	destination     *destination
 	hydrator        *hydrator
 	historyExchange *historyExchange
+	claimLog        *claimLog
 }
 
 // replayMoves gives the catalog the moves that it has lost, from the handover records of its nodes and of the peers that answer.
@@ -44,7 +45,7 @@ func (s *replayer) replayMoves(ctx context.Context, restore catalog.Restore, onl
 	if err := errors.Join(s.markOpenMoves(ctx, restore), s.Handovers.FetchFromAllNodes(ctx)); err != nil {
 		return err
 	}
-	if err := s.replayStandbyEvents(ctx, restore); err != nil {
+	if err := errors.Join(s.replayStandbyEvents(ctx, restore), s.claimLog.replayClaims(ctx, restore)); err != nil {
 		return err
 	}
 	lostMoves, waitingMoves, waitErr := s.listLostMoves(ctx, restore, onlyPeer)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/standby"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
@@ -184,10 +183,10 @@ func TestRestoreReportsALostStandbyAndCopiesItAgain(t *testing.T) {
 func TestOnlyTheRecordsOfDeletedStandbysExpire(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 		listEventIDs := func() (eventIDs []id.Move) {
-			events, err := handover.ListEvents[struct{ ID id.Move }](m.ctx, b.Handovers)
+			events, err := catalog.NewCollection[struct{ ID id.Move }](b.Catalog, "standby-event").List(m.ctx, "")
 			require.NoError(m.t, err)
 			for _, event := range events {
-				eventIDs = append(eventIDs, event.ID)
+				eventIDs = append(eventIDs, event.Value.ID)
 			}
 			return eventIDs
 		}

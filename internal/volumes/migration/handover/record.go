@@ -73,7 +73,8 @@ type part struct {
 	// Manifest is set at StageOffered, and Snapshots in its further pages.
 	Manifest  *registry.Manifest `cbor:",omitempty"`
 	Snapshots []catalog.Snapshot `cbor:",omitempty"`
-	// Event is set at stageEvent.
+	// Log, the name of an EventLog, and Event are set at stageEvent.
+	Log   string `cbor:",omitempty"`
 	Event []byte `cbor:",omitempty"`
 }
 

@@ -63,7 +63,7 @@ func (f Findings) AddEvidence(lineage id.Lineage, added Evidence) {
 	f[lineage] = e
 }
 
-// promotedEpoch exceeds the epoch of any move, because a standby does not know that of its source. A claim can still exceed it.
+// promotedEpoch exceeds the epoch of any move or claim, because a standby does not know that of its source.
 const promotedEpoch id.OwnershipEpoch = 1 << 62
 
 // AddPromotions adds, for those of lineages that have a cluster in successors, the evidence that a volume there has replaced them.
@@ -78,8 +78,22 @@ func (f Findings) AddPromotions(lineages []id.Lineage, successors map[id.Lineage
 // IsSuperseded reports whether a promotion has ended the lineage.
 func (d Decision) IsSuperseded() bool { return d.HighestEpoch >= promotedEpoch }
 
-// DescribeCluster returns the evidence that the volumes and moves of one cluster give on lineages.
-func DescribeCluster(cluster string, lineages []id.Lineage, volumes []catalog.Volume, records []handover.Record) Findings {
+// Claim is an administrator's statement that a copy in Cluster owns Lineage. Field names are part of the stored format.
+type Claim struct {
+	Cluster, Name string
+	Lineage       id.Lineage
+	// The claim has raised the epoch of the copy from PreviousEpoch to Epoch.
+	PreviousEpoch, Epoch id.OwnershipEpoch
+}
+
+// GetClaimEpoch returns the least epoch of a claim at now. It exceeds that of every copy that does not descend from
+// a later claim, known or not, because no lineage gains 1,024 epochs in a millisecond.
+func GetClaimEpoch(now clock.Timestamp) id.OwnershipEpoch {
+	return id.OwnershipEpoch(now.Time().UnixMilli()) << 10
+}
+
+// DescribeCluster returns the evidence that the volumes, moves and claims of one cluster give on lineages.
+func DescribeCluster(cluster string, lineages []id.Lineage, volumes []catalog.Volume, records []handover.Record, claims []Claim) Findings {
 	type offer struct {
 		lineage id.Lineage
 		epoch   id.OwnershipEpoch
@@ -88,14 +102,27 @@ func DescribeCluster(cluster string, lineages []id.Lineage, volumes []catalog.Vo
 	for _, lineage := range lineages {
 		isSelected[lineage] = true
 	}
-	isAborted, hasDeparted, needsSource, isIncomplete := map[offer]bool{}, map[offer]bool{}, map[id.Move]bool{}, map[id.Volume]bool{}
+	// raisedEpochs has what an abort or a claim after the backup has made of an epoch.
+	raisedEpochs := map[offer]id.OwnershipEpoch{}
+	raiseEpoch := func(previous offer, epoch id.OwnershipEpoch) {
+		raisedEpochs[previous] = max(raisedEpochs[previous], epoch)
+	}
+	for _, claim := range claims {
+		if claim.Cluster == cluster {
+			raiseEpoch(offer{claim.Lineage, claim.PreviousEpoch}, claim.Epoch)
+		}
+		if isSelected[claim.Lineage] {
+			findings.AddEvidence(claim.Lineage, Evidence{ImportedEpoch: claim.Epoch, Destinations: []string{claim.Cluster}})
+		}
+	}
+	hasDeparted, needsSource, isIncomplete := map[offer]bool{}, map[id.Move]bool{}, map[id.Volume]bool{}
 	for _, record := range records {
 		move := record.Move
 		switch {
 		case move.Direction == registry.Incoming:
 			needsSource[move.ID], isIncomplete[move.Volume] = record.Stage == handover.StageImported, move.IsIncomplete
 		case record.Stage == handover.StageAborted:
-			isAborted[offer{move.Lineage, move.Epoch}] = true
+			raiseEpoch(offer{move.Lineage, move.Epoch - 1}, move.Epoch+1)
 		case record.Stage >= handover.StageImported && !move.IsAdopted && !move.KeepsCopy:
 			hasDeparted[offer{move.Lineage, move.Epoch}] = true
 		}
@@ -113,8 +140,8 @@ func DescribeCluster(cluster string, lineages []id.Lineage, volumes []catalog.Vo
 			AmbiguousTimes: record.AmbiguousTimes[max(0, len(record.AmbiguousTimes)-maxRangeCount):],
 			IsHydrating:    slices.ContainsFunc(record.Imports, func(moveID id.Move) bool { return needsSource[moveID] }), IsIncomplete: isIncomplete[record.ID],
 		}
-		for isAborted[offer{lineage, described.Epoch + 1}] { // The backup precedes that abort.
-			described.Epoch += 2
+		for raisedEpochs[offer{lineage, described.Epoch}] > described.Epoch {
+			described.Epoch = raisedEpochs[offer{lineage, described.Epoch}]
 		}
 		described.hasDeparted = hasDeparted[offer{lineage, described.Epoch + 1}]
 		findings.AddEvidence(lineage, Evidence{Copies: []Copy{described}})

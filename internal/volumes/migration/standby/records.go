@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
@@ -68,8 +69,7 @@ type Records struct {
 	progress         *catalog.Collection[progress]
 	// watermarks has, at the source, a recent watermark of each grant's standby.
 	watermarks *catalog.Collection[clock.Timestamp]
-	// events are stored by ID.
-	events *catalog.Collection[event]
+	events     handover.EventLog[event]
 
 	cachedGrants, cachedStandbys feedCache
 }
@@ -81,7 +81,7 @@ func NewRecords(metadata *catalog.Catalog) *Records {
 		standbys:   catalog.NewCollection[feed](metadata, "standby"),
 		progress:   catalog.NewCollection[progress](metadata, "standby-progress"),
 		watermarks: catalog.NewCollection[clock.Timestamp](metadata, "standby-watermark"),
-		events:     catalog.NewCollection[event](metadata, "standby-event"),
+		events:     handover.NewEventLog[event](metadata, "standby-event"),
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
@@ -27,9 +26,8 @@ type LostPromotion struct {
 // This node must have the handover records of all others. A standby returns without data, and is copied again.
 func (s *Service) ReplayEvents(ctx context.Context, restore catalog.Restore) (promotions []LostPromotion, _ error) {
 	r := s.Records
-	events, filesErr := handover.ListEvents[event](ctx, s.Handovers)
-	known, err := listValues(ctx, r.events)
-	if err := errors.Join(filesErr, err); err != nil {
+	events, err := r.events.ListLost(ctx, s.Handovers)
+	if err != nil {
 		return nil, err
 	}
 	requireLost := func(lost event, step catalog.Option) catalog.Option {
@@ -42,11 +40,9 @@ func (s *Service) ReplayEvents(ctx context.Context, restore catalog.Restore) (pr
 	}
 	var others []event
 	for _, lost := range events {
-		switch {
-		case known[lost.ID.String()].ID == lost.ID:
-		case lost.Kind != standbyPromoted:
+		if lost.Kind != standbyPromoted {
 			others = append(others, lost)
-		default:
+		} else {
 			promotions = append(promotions, LostPromotion{Volume: *lost.Volume, NewReplayStep: func(hasRoot, isComplete bool) catalog.Option {
 				if !isComplete {
 					lost.LossTime = restore.Time
