@@ -258,3 +258,25 @@ func TestUnacknowledgedDirectWritesCountAgainstTheBudget(t *testing.T) {
 	f.Heal()
 	require.NoError(t, f.waitForResult(result))
 }
+
+func TestLoneLargeWritesAreDirectUntilASmallWrite(t *testing.T) {
+	const writeBytes = 1 << 20
+	f := newFixture(t, volumetest.Options{Limits: datapath.DefaultLimits})
+	f.createVolume("data", writeBytes)
+	writer, seed := f.attachVolume("data", 0), 0
+	var directPutCount atomic.Int64
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(_ context.Context, _ []block.Block, options pool.PutOptions) error {
+		if options.FailsFast {
+			directPutCount.Add(1)
+		}
+		return nil
+	}})
+	isWriteDirect := func() bool {
+		seed++
+		writer.writeData(0, generateData(seed, writeBytes))
+		return directPutCount.Swap(0) > 0
+	}
+	f.waitUntil("a write is direct", isWriteDirect)
+	writer.writeData(0, generateData(0, block.Size))
+	require.False(t, isWriteDirect())
+}

@@ -23,6 +23,8 @@ const (
 	nodesPerThreshold = 16
 	// Writes stay direct down to this fraction of the threshold. A mixture is slower than either path.
 	hysteresisDivisor = 3
+	// That fraction also applies once a volume has written minLargeRunBytes without a write of a commit's size.
+	minLargeRunBytes = 4 << 20
 	// A group that is not full waits, and grows, while directPipelineDepth puts are in flight.
 	directPipelineDepth = 2
 	// minStagingBytes is the least length of the staged requests at which further ones wait.
@@ -66,6 +68,8 @@ type stager struct {
 	hold         *holdKeeper
 	bulk         *bulkGate
 	hasDeepQueue atomic.Bool
+	// largeRunBytes is the length of the writes since the last of at most maxCommitBytes.
+	largeRunBytes atomic.Int64
 
 	groups      []*directGroup
 	stagedBytes int
@@ -100,7 +104,12 @@ func (s *stager) encodeWrite(offset block.Offset, data []byte) request {
 
 func (s *stager) updateQueueDepth(addedBytes int) {
 	threshold := s.getDirectThreshold()
-	if s.hasDeepQueue.Load() {
+	if addedBytes > maxCommitBytes {
+		s.largeRunBytes.Add(int64(addedBytes))
+	} else {
+		s.largeRunBytes.Store(0)
+	}
+	if s.hasDeepQueue.Load() || s.largeRunBytes.Load() > minLargeRunBytes {
 		threshold /= hysteresisDivisor
 	}
 	s.hasDeepQueue.Store(threshold > 0 && int(s.sequencer.queuedBytes.Load())+addedBytes >= threshold)
