@@ -1,6 +1,6 @@
 package scheduling
 
-// Class is the priority of work: a lower value precedes a higher one. The values are part of the wire format.
+// Class is a kind of work. A lower value is more urgent. The values are part of the wire format.
 type Class uint8
 
 const (

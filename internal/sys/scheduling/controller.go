@@ -1,9 +1,6 @@
 package scheduling
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Stage is a point at which the latency of commits is measured. Each has its own reference.
 type Stage uint8
@@ -16,55 +13,50 @@ const (
 	stageCount
 )
 
-// journal/scheduler.md has the measurements behind these values.
+// journal/latency-budget.md has the measurements behind these values.
 const (
 	controlInterval = 20 * time.Millisecond
 	// idleTimeout is the time without foreground requests after which nothing waits.
 	idleTimeout = 200 * time.Millisecond
 
 	// The shared rate, in bytes per second, is defaultRate until commits are measured.
-	minRate, defaultRate, maxRate = 256 << 10, 64 << 20, 4 << 30
-	// rateTimeConstant is the time in which the shared rate grows e-fold while it costs no latency.
-	rateTimeConstant = time.Second
+	minRate, defaultRate, maxRate = 16 << 20, 64 << 20, 4 << 30
+	// No lower rate could prevent the latency below maxReferenceRate, so it is part of the reference.
+	maxReferenceRate = 1.25 * minRate
+	// rateTimeConstant is the time in which the shared rate grows e-fold while it makes no commit slow.
+	rateTimeConstant = 3 * time.Second
 
-	// An excess is the share by which the mean commit latency exceeds its reference.
-	deferrableTolerance  = 0.15
-	bulkTolerance        = 0.4
-	congestedExcess      = 1.0
-	minReferenceDuration = 400 * time.Millisecond
-	// maxExcess limits the effect of one slow commit.
-	maxExcess = 8
+	// A node is congested while it has exceeded budgetCongestion by minDebtSeconds. It repays
+	// maxDebtSeconds within 25 s, or within maxDeferredRequestCount requests, whose writes fit in memory.
+	minDebtSeconds, maxDebtSeconds = 0.02, 0.12
+	maxDeferredRequestCount        = 70_000
 
 	// The shared rate pauses for probeDuration in each probePeriod of the wall clock, and so on all
 	// nodes together. Work that lasts for hours would otherwise leave no time to measure the references.
-	probePeriod, probeDuration = 3 * time.Second, 120 * time.Millisecond
-	// quantumEffectDuration is how long a quantum is assumed to delay commits.
-	quantumEffectDuration = 2 * controlInterval
+	probePeriod, probeDuration = 1500 * time.Millisecond, 60 * time.Millisecond
+	// quantumEffectDuration is how long a quantum is assumed to delay commits, including those that started quietMargin before it.
+	quantumEffectDuration, quietMargin = 20 * time.Millisecond, 2 * time.Millisecond
 )
 
-// controller derives the shared rate from the foreground requests. The rate is zero during a burst and after a stall.
-// Otherwise it falls while the mean commit latency exceeds its reference by more than a tolerance, and rises while
-// work waits. The reference is the latency at times when nothing uses the shared rate, so it includes the floors.
+// controller derives the shared rate from the foreground requests: it is the highest at which each
+// stage stays within its latency budget, and minRate during a burst.
 type controller struct {
-	bytesPerSecond float64
-	intervalStart  time.Time
-	stages         [stageCount]stageLatency
-	recentExcess   movingAverage
-	burst          burstDetector
-	pause          stallPause
+	intervalStart time.Time
+	stages        [stageCount]stageLatency
+	// debtSeconds is the slow time of each stage beyond budgetCongestion.
+	debtSeconds [stageCount]float64
+	burst       burstDetector
 
 	lastRequestTime, lastCommitTime, lastBulkGrantTime, lastFeedbackTime time.Time
-	// These are the last use of the shared rate, and the last wait for it.
-	lastGrantTime, lastWaitTime time.Time
+	// These are the last use of the shared rate, the last at maxReferenceRate or more, and the last wait for it.
+	lastUseTime, lastGrantTime, lastWaitTime time.Time
+	// quietStart and quietEnd bound the last completed period in which commits could start undisturbed.
+	quietStart, quietEnd time.Time
 }
 
-// stageLatency is in seconds. sum and count cover the present interval.
-type stageLatency struct {
-	sum, count float64
-	reference  baseline
+func newController() controller {
+	return controller{stages: [stageCount]stageLatency{newStageLatency(StageWriter), newStageLatency(StageLogMember)}}
 }
-
-func newController() controller { return controller{bytesPerSecond: defaultRate} }
 
 func (c *controller) noteRequests(now time.Time, count int) {
 	c.advanceInterval(now)
@@ -74,49 +66,69 @@ func (c *controller) noteRequests(now time.Time, count int) {
 
 func (c *controller) observeLatency(now time.Time, stage Stage, latency time.Duration) {
 	if now.Sub(c.lastCommitTime) >= loadEndTimeout {
-		c.burst = burstDetector{}
+		c.burst, c.debtSeconds = burstDetector{}, [stageCount]float64{}
 	}
-	observed, seconds := &c.stages[stage], latency.Seconds()
-	if observed.reference.value > 0 {
-		seconds = min(seconds, observed.reference.value+maxExcess*c.getMeanLatency())
-	}
-	if stage == StageLogMember && !c.burst.isActive() && !c.burst.isLoadStarting() {
-		c.pause.observeSync(now, latency, c.getMeanLatency(), c.burst.usualRate.value)
-	}
-	observed.sum += seconds
-	observed.count++
+	// The selection depends only on the start, or slow commits would be missing from the reference.
+	start := now.Add(-latency)
+	isReference := start.Sub(c.lastGrantTime) >= quantumEffectDuration || start.After(c.quietStart) && start.Before(c.quietEnd)
+	c.stages[stage].addCommit(now, latency, max(c.stages[StageWriter].tail, c.stages[StageLogMember].tail), isReference)
 	c.lastCommitTime = now
 	c.advanceInterval(now)
+}
+
+// noteGrant reports a use of the shared rate.
+func (c *controller) noteGrant(now time.Time, class Class) {
+	if c.lastUseTime = now; class != ClassDestage && c.getPermittedRate(now) < maxReferenceRate { // Destage can be deferred entirely.
+		return
+	}
+	if start, end := c.lastGrantTime.Add(quantumEffectDuration), now.Add(-quietMargin); start.Before(end) {
+		c.quietStart, c.quietEnd = start, end
+	}
+	c.lastGrantTime = now
 }
 
 func (c *controller) isIdle(now time.Time) bool { return now.Sub(c.lastRequestTime) >= idleTimeout }
 
 func (c *controller) hasCommits(now time.Time) bool { return now.Sub(c.lastCommitTime) < idleTimeout }
 
-func (c *controller) isSuspended(now time.Time) bool {
-	return c.burst.isActive() || c.pause.isActive(now)
+func (c *controller) hasSlowCommits() bool {
+	return max(c.debtSeconds[StageWriter], c.debtSeconds[StageLogMember]) > minDebtSeconds
 }
-
-func (c *controller) hasSlowCommits() bool { return c.recentExcess.value > congestedExcess }
 
 func (c *controller) isCongested(now time.Time) bool {
-	return c.hasCommits(now) && (c.isSuspended(now) || c.hasSlowCommits())
+	return c.hasCommits(now) && (c.burst.isActive() || c.hasSlowCommits())
 }
 
-// getMeanLatency returns the reference of a whole commit, or of its sync on a node that has no writers.
-func (c *controller) getMeanLatency() float64 {
-	return max(c.stages[StageWriter].reference.value, c.stages[StageLogMember].reference.value)
+func (c *controller) selectBudget(now time.Time) budgetKind {
+	if now.Sub(c.lastBulkGrantTime) < idleTimeout {
+		return budgetBulk
+	}
+	return budgetBackground
+}
+
+// getPermittedRate returns the lowest rate of the stages that have commits.
+func (c *controller) getPermittedRate(now time.Time) float64 {
+	if !c.hasCommits(now) {
+		return defaultRate
+	}
+	if c.burst.isActive() {
+		return minRate
+	}
+	bytesPerSecond := float64(maxRate)
+	for index := range c.stages {
+		if stage := &c.stages[index]; now.Sub(stage.lastCommitTime) < loadEndTimeout {
+			bytesPerSecond = min(bytesPerSecond, stage.budgets[c.selectBudget(now)].bytesPerSecond)
+		}
+	}
+	return bytesPerSecond
 }
 
 // getRate returns the shared rate. advanceInterval must precede it.
 func (c *controller) getRate(now time.Time) float64 {
-	switch {
-	case !c.hasCommits(now):
-		return defaultRate
-	case c.isSuspended(now) || time.Duration(now.UnixNano())%probePeriod < probeDuration:
+	if c.hasCommits(now) && time.Duration(now.UnixNano())%probePeriod < probeDuration {
 		return 0
 	}
-	return c.bytesPerSecond
+	return c.getPermittedRate(now)
 }
 
 // advanceInterval evaluates the present interval if it has ended. No timer calls it, so an idle node does not wake up.
@@ -133,45 +145,31 @@ func (c *controller) advanceInterval(now time.Time) {
 }
 
 func (c *controller) applyFeedback(now time.Time) {
-	elapsed, sinceGrant := min(now.Sub(c.lastFeedbackTime), idleTimeout), now.Sub(c.lastGrantTime)
-	meanLatency, excess := c.getMeanLatency(), 0.0
+	elapsed, kind := min(now.Sub(c.lastFeedbackTime), idleTimeout), c.selectBudget(now)
+	c.lastFeedbackTime = now
+	// A rate is shown to be harmless only while it limits the work, and is the cause of a latency only while it is in use.
+	maxBytesPerSecond := max(c.getPermittedRate(now), budgetPolicies[kind].initialRate)
+	if now.Sub(c.lastWaitTime) <= elapsed {
+		maxBytesPerSecond = min(2*maxBytesPerSecond, maxRate)
+	}
+	isInUse := now.Sub(c.lastUseTime) < idleTimeout
+	repaidSeconds := elapsed.Seconds() * max(budgetPolicies[budgetCongestion].slowShare, maxDebtSeconds*c.burst.usualRate.value/maxDeferredRequestCount)
 	for index := range c.stages {
 		stage := &c.stages[index]
-		if stage.count == 0 {
-			continue
-		}
-		latency := stage.sum / stage.count
-		if stage.reference.value > 0 {
-			excess += (latency - stage.reference.value) / meanLatency
-		}
-		if sinceGrant >= quantumEffectDuration {
-			stage.reference.addSample(latency, controlInterval)
-		}
 		if c.burst.isLoadStarting() { // The latency of an earlier load says little about this one.
-			stage.reference.average.duration = min(stage.reference.average.duration, minReferenceDuration/2)
+			stage.sampleCount = min(stage.sampleCount, minReferenceSampleCount)
 		}
-		stage.reference.advanceTime(elapsed, minReferenceDuration)
-		stage.sum, stage.count = 0, 0
+		stage.updateReference(elapsed)
+		if isInUse && !c.burst.isActive() {
+			stage.adjustRate(kind, elapsed, maxBytesPerSecond)
+		}
+		addedSeconds := stage.budgets[budgetCongestion].addedSeconds
+		if c.burst.isActive() || c.burst.isLoadStarting() { // The change of the load explains the latency.
+			addedSeconds = 0
+		}
+		c.debtSeconds[index] = min(max(c.debtSeconds[index]+addedSeconds-repaidSeconds, 0), maxDebtSeconds)
+		for kind := range stage.budgets {
+			stage.budgets[kind].addedSeconds = 0
+		}
 	}
-	c.lastFeedbackTime = now
-	if c.isSuspended(now) {
-		return
-	}
-	c.recentExcess.addSample(excess, elapsed, rateTimeConstant)
-	// A rate that is not in use is not the cause of any latency, and is not shown to be harmless.
-	if sinceGrant < idleTimeout || now.Sub(c.lastWaitTime) < idleTimeout {
-		c.adjustRate(now, excess, elapsed)
-	}
-}
-
-func (c *controller) adjustRate(now time.Time, excess float64, elapsed time.Duration) {
-	tolerance, limit := deferrableTolerance, max(c.bytesPerSecond, defaultRate)
-	if now.Sub(c.lastBulkGrantTime) < idleTimeout {
-		tolerance = bulkTolerance
-	}
-	if now.Sub(c.lastWaitTime) < quantumEffectDuration {
-		limit = maxRate
-	}
-	factor := math.Exp((1 - excess/tolerance) * float64(elapsed) / float64(rateTimeConstant))
-	c.bytesPerSecond = min(max(c.bytesPerSecond*factor, minRate), limit)
 }

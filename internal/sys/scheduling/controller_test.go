@@ -2,6 +2,7 @@ package scheduling
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,12 +22,22 @@ type modelNode struct {
 	commitsPerStep                  int
 	diskBytesPerSecond, queuedBytes float64
 	roundTrip                       time.Duration
+	// noiseShare of the commits take noiseDelay longer, whatever the work does.
+	noiseShare float64
+	// capBytes, unless it is zero, may be written in each capPeriod. Further writes wait for the next one.
+	capBytes, cappedBytes float64
 }
 
-// modelResult has the means of an interval.
+const noiseDelay, capPeriod = 40 * time.Millisecond, 100 * time.Millisecond
+
+// getIdleP99 is that of the latencies of runSteps without a queue.
+func (n *modelNode) getIdleP99() float64 { return 5.6 * float64(n.roundTrip) }
+
+// modelResult describes an interval.
 type modelResult struct {
 	mibPerSecond float64
 	queueDelay   time.Duration
+	p99          float64
 }
 
 func runWithModelNode(t *testing.T, class Class, test func(*testing.T, *modelNode)) {
@@ -43,32 +54,85 @@ func runWithModelNode(t *testing.T, class Class, test func(*testing.T, *modelNod
 }
 
 func (n *modelNode) runSteps(duration time.Duration) (result modelResult) {
-	stepCount := duration / modelStep
+	start, stepCount := time.Now(), duration/modelStep
+	var latencies []time.Duration
 	for range stepCount {
+		addedBytes := float64(n.commitsPerStep << 14)
 		for n.grant == nil || n.grant.IsGranted() && !n.scheduler.IsIdle() {
 			n.grant = n.flow.StartAcquire(QuantumBytes)
-			n.queuedBytes += QuantumBytes
+			addedBytes += QuantumBytes
 			result.mibPerSecond += QuantumBytes / duration.Seconds() / (1 << 20)
 		}
-		n.queuedBytes = max(n.queuedBytes+float64(n.commitsPerStep<<14)-n.diskBytesPerSecond*modelStep.Seconds(), 0)
-		delay := time.Duration(n.queuedBytes / n.diskBytesPerSecond * float64(time.Second))
+		n.queuedBytes = max(n.queuedBytes+addedBytes-n.diskBytesPerSecond*modelStep.Seconds(), 0)
+		delay := time.Duration(n.queuedBytes/n.diskBytesPerSecond*float64(time.Second)) + n.computeCapDelay(time.Since(start)%capPeriod, addedBytes)
 		result.queueDelay += delay / stepCount
 		for range n.commitsPerStep {
+			latency := delay + time.Duration((1+n.random.ExpFloat64())*float64(n.roundTrip))
+			if n.random.Float64() < n.noiseShare {
+				latency += noiseDelay
+			}
+			latencies = append(latencies, latency)
 			n.scheduler.NoteRequests(1)
-			n.scheduler.ObserveLatency(StageWriter, delay+time.Duration((1+n.random.ExpFloat64())*float64(n.roundTrip)))
+			n.scheduler.ObserveLatency(StageWriter, latency)
 		}
 		time.Sleep(modelStep)
 	}
+	slices.Sort(latencies)
+	result.p99 = float64(latencies[len(latencies)*99/100])
 	return result
 }
 
+func (n *modelNode) computeCapDelay(phase time.Duration, addedBytes float64) time.Duration {
+	if n.capBytes == 0 {
+		return 0
+	}
+	if phase == 0 {
+		n.cappedBytes = max(n.cappedBytes-n.capBytes, 0)
+	}
+	n.cappedBytes += addedBytes
+	return max(time.Duration(n.cappedBytes/n.capBytes)*capPeriod-phase, 0)
+}
+
 func TestWorkUsesSpareBandwidthAndLatencyDoesNotDrift(t *testing.T) {
-	runWithModelNode(t, ClassMaintenance, func(t *testing.T, n *modelNode) {
-		for range 10 {
-			result := n.runSteps(time.Minute)
-			require.Greater(t, result.mibPerSecond, 45.0)
-			require.Less(t, result.queueDelay, n.roundTrip/2)
-		}
+	for class, maxFactor := range map[Class]float64{ClassMaintenance: 1.3, ClassBulk: 2} {
+		runWithModelNode(t, class, func(t *testing.T, n *modelNode) {
+			for range 2 {
+				result := n.runSteps(5 * time.Minute)
+				require.Greater(t, result.mibPerSecond, 65.0, class)
+				require.Less(t, result.p99/n.getIdleP99(), maxFactor, class)
+			}
+		})
+	}
+}
+
+func TestSingleStallAtMostHalvesTheRate(t *testing.T) {
+	for _, class := range []Class{ClassBulk, ClassRepair} {
+		runWithModelNode(t, class, func(t *testing.T, n *modelNode) {
+			before := n.runSteps(3 * time.Second).mibPerSecond
+			for range 100 {
+				n.scheduler.ObserveLatency(StageWriter, 150*time.Millisecond)
+			}
+			require.Greater(t, n.runSteps(3*time.Second).mibPerSecond, before/2, class)
+		})
+	}
+}
+
+func TestSlowCommitsOfAnotherCauseDoNotSlowTheWork(t *testing.T) {
+	for _, class := range []Class{ClassBulk, ClassDestage, ClassRepair} {
+		runWithModelNode(t, class, func(t *testing.T, n *modelNode) {
+			n.noiseShare = 0.03
+			n.runSteps(40 * time.Second)
+			require.Greater(t, n.runSteps(time.Minute).mibPerSecond, 45.0, class)
+		})
+	}
+}
+
+func TestDestageYieldsToThrottledDisk(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		n.capBytes = 2 << 20
+		n.runSteps(time.Second)
+		require.Less(t, n.runSteps(15*time.Second).p99/n.getIdleP99(), 1.2)
+		require.Less(t, n.runSteps(5*time.Minute).queueDelay, n.roundTrip, "each attempt to resume must be short")
 	})
 }
 
@@ -125,7 +189,7 @@ func TestDestageYieldsToSlowDiskAndResumes(t *testing.T) {
 		require.Less(t, slow.mibPerSecond, 1.0)
 		require.Less(t, slow.queueDelay, 2*n.roundTrip)
 		n.diskBytesPerSecond *= 8
-		n.runSteps(10 * time.Second)
+		n.runSteps(30 * time.Second)
 		require.False(t, n.scheduler.IsCongested())
 		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 45.0)
 	})
@@ -134,9 +198,9 @@ func TestDestageYieldsToSlowDiskAndResumes(t *testing.T) {
 func TestLatencyOfOtherCauseBecomesTheReference(t *testing.T) {
 	runWithModelNode(t, ClassRepair, func(t *testing.T, n *modelNode) {
 		n.roundTrip *= 3
-		n.runSteps(5 * time.Second)
-		require.InEpsilon(t, classFloors[ClassRepair]/(1<<20), n.runSteps(10*time.Second).mibPerSecond, 0.1)
-		n.runSteps(3 * baselineRiseTime)
+		n.runSteps(time.Second)
+		require.InEpsilon(t, minRate>>20, n.runSteps(3*time.Second).mibPerSecond, 0.1)
+		n.runSteps(2 * referenceRiseTime)
 		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 45.0)
 	})
 }
@@ -156,23 +220,4 @@ func TestBacklogStaysWithinItsBoundsAtAnyLatency(t *testing.T) {
 			require.InEpsilon(t, 6*arrivalRate, backlog.Bytes, 0.05)
 		})
 	}
-}
-
-func TestStalledSyncsPauseWorkForALimitedTime(t *testing.T) {
-	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
-		countPausedSeconds := func(secondCount int) (pausedCount int) {
-			for range secondCount {
-				for range 100 {
-					n.scheduler.ObserveLatency(StageLogMember, time.Millisecond)
-				}
-				n.scheduler.ObserveLatency(StageLogMember, 50*time.Millisecond)
-				if n.runSteps(time.Second).mibPerSecond < 1 {
-					pausedCount++
-				}
-			}
-			return pausedCount
-		}
-		require.Equal(t, 60, countPausedSeconds(60))
-		require.Less(t, countPausedSeconds(200), 40)
-	})
 }

@@ -15,6 +15,7 @@ const QuantumBytes = 256 << 10
 type Flow struct {
 	scheduler *Scheduler
 	class     Class
+	group     *flowGroup
 
 	// scheduler.mutex guards these fields.
 	waiting       []*Grant
@@ -24,7 +25,7 @@ type Flow struct {
 	floorRate     float64
 	floor         tokenBucket
 	lastGrantTime time.Time
-	// virtualTime is the flow's position in the fair order of its class, in bytes.
+	// virtualTime is the flow's position in the fair order of its group, in bytes.
 	virtualTime int64
 	// maxDelay, unless it is zero, bounds the wait of each quantum.
 	maxDelay time.Duration

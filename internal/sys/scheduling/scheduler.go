@@ -19,18 +19,20 @@ const (
 	tokenLifetime    = 4 * time.Millisecond
 )
 
-// classFloors has the bytes per second that the flows of a class share, whatever the commit latency.
-var classFloors = [classCount]float64{ClassBulk: 16 << 20, ClassRepair: 16 << 20, ClassMaintenance: TaskBytesPerSecond / 16}
+// classWeights divides the shared rate among the classes that wait.
+var classWeights = [classCount]int64{ClassBulk: 2, ClassDestage: 1, ClassRepair: 8, ClassMaintenance: 1}
 
 // Scheduler decides when the work of one node runs that can wait for its commits. It is safe for concurrent use.
 //
-// Its controller sets one shared rate, which goes to the highest class that waits. Floors add to that rate.
+// Its controller sets one shared rate, which the classes divide by weight, and the flows of a class equally. Only the deadline of a flow adds to it.
 // A nil Scheduler is that of a node that is always idle.
 type Scheduler struct {
 	mutex      sync.Mutex
 	controller controller
 	shared     tokenBucket
 	classes    [classCount]classState
+	// virtualTime is that of the group that was served last, before its quantum.
+	virtualTime int64
 	// waitingFlows has each flow with a waiting grant once, and may have flows whose grants were canceled.
 	waitingFlows []*Flow
 	// timer is pending only while a grant waits.
@@ -38,11 +40,17 @@ type Scheduler struct {
 }
 
 type classState struct {
-	floor tokenBucket
-	// virtualTime is that of the flow that was served last, before its quantum.
-	virtualTime               int64
+	localFlows                flowGroup
 	peerFlow                  *Flow
 	waitSeconds, grantedBytes prometheus.Counter
+}
+
+// flowGroup is the node's own flows of one class, or the requests of its peers in that class.
+type flowGroup struct {
+	// virtualTime is the group's position in the fair order, in bytes per weight.
+	virtualTime int64
+	// flowVirtualTime is that of the group's flow that was served last, before its quantum.
+	flowVirtualTime int64
 }
 
 // NewScheduler returns the scheduler of an idle node. It needs no cleanup. registerer may be nil.
@@ -52,7 +60,7 @@ func NewScheduler(registerer prometheus.Registerer) *Scheduler {
 	for class := range classCount {
 		state := &s.classes[class]
 		state.peerFlow = s.NewFlow(class)
-		state.peerFlow.maxDelay = MaxPeerDelay
+		state.peerFlow.maxDelay, state.peerFlow.group = MaxPeerDelay, new(flowGroup)
 	}
 	return s
 }
@@ -62,7 +70,7 @@ func (s *Scheduler) NewFlow(class Class) *Flow {
 	if s == nil {
 		s = NewScheduler(nil)
 	}
-	return &Flow{scheduler: s, class: class, expedited: make(chan struct{})}
+	return &Flow{scheduler: s, class: class, group: &s.classes[class].localFlows, expedited: make(chan struct{})}
 }
 
 // AdmitPeerRequest is Flow.Acquire for work that another node requests. It waits at most MaxPeerDelay,
@@ -100,7 +108,7 @@ func (s *Scheduler) IsIdle() bool { return s == nil || s.queryController((*contr
 // HasCommits reports whether the node has taken part in a commit within idleTimeout.
 func (s *Scheduler) HasCommits() bool { return s != nil && s.queryController((*controller).hasCommits) }
 
-// IsCongested reports whether the node has a burst, a stalling disk, or commits of twice the usual latency. Optional work is then omitted.
+// IsCongested reports whether the node has a burst, or too many commits of three times the usual tail latency. Optional work is then omitted.
 func (s *Scheduler) IsCongested() bool {
 	return s != nil && s.queryController((*controller).isCongested)
 }
@@ -112,7 +120,7 @@ func (s *Scheduler) queryController(predicate func(*controller, time.Time) bool)
 }
 
 func (s *Scheduler) addWaitingFlow(f *Flow) {
-	f.virtualTime = max(f.virtualTime, s.classes[f.class].virtualTime)
+	s.dropIdleCredit(f)
 	if !slices.Contains(s.waitingFlows, f) {
 		s.waitingFlows = append(s.waitingFlows, f)
 	}
@@ -122,15 +130,14 @@ func (s *Scheduler) addWaitingFlow(f *Flow) {
 func (s *Scheduler) dispatchGrants(now time.Time) {
 	s.controller.advanceInterval(now)
 	s.shared.refillTokens(now, s.controller.getRate(now), tokenLifetime)
-	for class := range s.classes {
-		s.classes[class].floor.refillTokens(now, classFloors[class], tokenLifetime)
-	}
 	if len(s.waitingFlows) == 0 {
 		return
 	}
-	s.controller.lastWaitTime = now
 	for _, f := range s.waitingFlows {
 		f.refillFloor(now)
+		if s.canUseSharedRate(f, now) {
+			s.controller.lastWaitTime = now
+		}
 	}
 	for isComplete := false; !isComplete; {
 		isComplete = s.grantInOrder(now)
@@ -141,19 +148,11 @@ func (s *Scheduler) dispatchGrants(now time.Time) {
 
 // grantInOrder stops early when a grant has changed the fair order.
 func (s *Scheduler) grantInOrder(now time.Time) (isComplete bool) {
-	var isStarved [classCount]bool
-	for _, f := range s.waitingFlows {
-		if f.maxDelay == 0 && len(f.waiting) > 0 && min(now.Sub(f.waiting[0].startTime), now.Sub(f.lastGrantTime)) >= MaxPeerDelay {
-			isStarved[f.class] = true
-		}
-	}
 	slices.SortStableFunc(s.waitingFlows, func(a, b *Flow) int {
-		// A peer's request goes first, because its sender has already paid for it, unless a local flow has waited longer than it can.
-		peerOrder := cmp.Compare(b.maxDelay, a.maxDelay)
-		if isStarved[a.class] {
-			peerOrder = -peerOrder
-		}
-		return cmp.Or(cmp.Compare(a.class, b.class), peerOrder, cmp.Compare(a.virtualTime, b.virtualTime))
+		return cmp.Or(
+			cmp.Compare(a.group.virtualTime, b.group.virtualTime), cmp.Compare(a.class, b.class),
+			cmp.Compare(b.maxDelay, a.maxDelay), cmp.Compare(a.virtualTime, b.virtualTime),
+		)
 	})
 	for _, f := range s.waitingFlows {
 		for virtualTime := f.virtualTime; len(f.waiting) > 0; {
@@ -172,8 +171,9 @@ func (s *Scheduler) grantInOrder(now time.Time) (isComplete bool) {
 	return true
 }
 
-func (s *Scheduler) listBuckets(f *Flow) [3]*tokenBucket {
-	return [...]*tokenBucket{&f.floor, &s.classes[f.class].floor, &s.shared}
+// canUseSharedRate is false for destage on a congested node, because the log absorbs its work.
+func (s *Scheduler) canUseSharedRate(f *Flow, now time.Time) bool {
+	return f.class != ClassDestage || !s.controller.isCongested(now)
 }
 
 func (s *Scheduler) mustYield(f *Flow, now time.Time) bool {
@@ -190,21 +190,21 @@ func (s *Scheduler) mustYield(f *Flow, now time.Time) bool {
 	return !s.controller.isIdle(now)
 }
 
-// tryCharge takes a quantum, which has waited since startTime, from the first bucket of f that has tokens.
+// tryCharge takes a quantum, which has waited since startTime, from the floor of f or else from the shared rate.
 func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) bool {
-	if s.mustYield(f, now) && (f.maxDelay == 0 || now.Sub(startTime) < f.maxDelay) {
-		buckets := s.listBuckets(f)
-		index := slices.IndexFunc(buckets[:], (*tokenBucket).hasTokens)
-		if index < 0 {
-			return false
-		}
-		buckets[index].balance -= float64(byteCount)
-		if buckets[index] == &s.shared {
-			s.controller.lastGrantTime = now
-		}
-		if buckets[index] != &f.floor {
-			s.advanceVirtualTime(f, byteCount)
-		}
+	switch {
+	case !s.mustYield(f, now) || f.maxDelay > 0 && now.Sub(startTime) >= f.maxDelay:
+	case f.floor.hasTokens():
+		f.floor.balance -= float64(byteCount)
+	case s.shared.hasTokens() && s.canUseSharedRate(f, now):
+		s.shared.balance -= float64(byteCount)
+		s.controller.noteGrant(now, f.class)
+		s.dropIdleCredit(f)
+		s.virtualTime, f.group.flowVirtualTime = f.group.virtualTime, f.virtualTime
+		f.group.virtualTime += int64(byteCount) / classWeights[f.class]
+		f.virtualTime += int64(byteCount)
+	default:
+		return false
 	}
 	if f.lastGrantTime = now; f.class == ClassBulk {
 		s.controller.lastBulkGrantTime = now
@@ -215,11 +215,10 @@ func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) 
 	return true
 }
 
-func (s *Scheduler) advanceVirtualTime(f *Flow, byteCount int) {
-	if order := &s.classes[f.class]; f.maxDelay == 0 { // The requests of peers are outside the fair order.
-		order.virtualTime = max(order.virtualTime, f.virtualTime)
-		f.virtualTime = order.virtualTime + int64(byteCount)
-	}
+// dropIdleCredit keeps a flow or a group that has been idle from taking the whole rate afterwards.
+func (s *Scheduler) dropIdleCredit(f *Flow) {
+	f.group.virtualTime = max(f.group.virtualTime, s.virtualTime)
+	f.virtualTime = max(f.virtualTime, f.group.flowVirtualTime)
 }
 
 func (s *Scheduler) resetTimer(now time.Time) {
@@ -231,8 +230,8 @@ func (s *Scheduler) resetTimer(now time.Time) {
 	}
 	delay := controlInterval
 	for _, f := range s.waitingFlows {
-		for _, bucket := range s.listBuckets(f) {
-			delay = bucket.computeDelay(delay)
+		if delay = f.floor.computeDelay(delay); s.canUseSharedRate(f, now) {
+			delay = s.shared.computeDelay(delay)
 		}
 		if f.maxDelay > 0 {
 			delay = min(delay, f.maxDelay-now.Sub(f.waiting[0].startTime))

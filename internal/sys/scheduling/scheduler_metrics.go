@@ -20,14 +20,13 @@ func (s *Scheduler) registerMetrics(registerer prometheus.Registerer) {
 	}, func() float64 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.controller.bytesPerSecond
+		return s.controller.getPermittedRate(time.Now())
 	})
 	for class := range classCount {
 		s.classes[class].waitSeconds, s.classes[class].grantedBytes = waitSeconds.WithLabelValues(class.String()), grantedBytes.WithLabelValues(class.String())
 	}
 	for cause, applies := range map[string]func(*controller, time.Time) bool{
 		"burst":   func(c *controller, _ time.Time) bool { return c.burst.isActive() },
-		"stall":   func(c *controller, now time.Time) bool { return c.pause.isActive(now) },
 		"latency": func(c *controller, _ time.Time) bool { return c.hasSlowCommits() },
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{

@@ -69,7 +69,7 @@ func TestFlowsOfOneClassReceiveEqualBytes(t *testing.T) {
 		lower := startWork(t, s.NewFlow(ClassMaintenance), QuantumBytes)
 		time.Sleep(2 * time.Second)
 		require.InEpsilon(t, small.Load(), large.Load(), 0.2)
-		require.InEpsilon(t, 2*classFloors[ClassMaintenance], lower.Load(), 0.1, "a lower class receives its floor")
+		require.InEpsilon(t, small.Load()+large.Load(), lower.Load(), 0.1, "classes of equal weight")
 	})
 }
 
@@ -134,21 +134,23 @@ func TestOnlyConsecutiveBulkWritesWait(t *testing.T) {
 	})
 }
 
-func TestFlowsShareTheFloorOfTheirClass(t *testing.T) {
-	for _, rival := range []string{"flow", "peers"} {
-		t.Run(rival, func(t *testing.T) {
+func TestLateFlowReceivesItsShareAtOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		selectRival   func(*Scheduler) *Flow
+		expectedShare float64
+	}{
+		"flow":   {func(s *Scheduler) *Flow { return s.NewFlow(ClassBulk) }, 0.5},
+		"peers":  {func(s *Scheduler) *Flow { return s.classes[ClassBulk].peerFlow }, 0.5},
+		"repair": {func(s *Scheduler) *Flow { return s.NewFlow(ClassRepair) }, 0.2},
+	} {
+		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newBusyScheduler(t)
-				startWork(t, s.NewFlow(ClassBulk), QuantumBytes) // It takes the whole shared rate.
-				rivalFlow, minShare := s.NewFlow(ClassRepair), 0.4
-				if rival == "peers" {
-					rivalFlow, minShare = s.classes[ClassRepair].peerFlow, 0.1
-				}
-				startWork(t, rivalFlow, QuantumBytes)
-				time.Sleep(time.Second)
-				late := startWork(t, s.NewFlow(ClassRepair), QuantumBytes)
-				time.Sleep(2 * time.Second)
-				require.Greater(t, float64(late.Load()), minShare*2*classFloors[ClassRepair])
+				rival := startWork(t, c.selectRival(s), QuantumBytes)
+				time.Sleep(probePeriod)
+				late, earlierBytes := startWork(t, s.NewFlow(ClassBulk), QuantumBytes), rival.Load()
+				time.Sleep(probePeriod)
+				require.InEpsilon(t, c.expectedShare, float64(late.Load())/float64(late.Load()+rival.Load()-earlierBytes), 0.1)
 			})
 		})
 	}

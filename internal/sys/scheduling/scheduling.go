@@ -5,7 +5,7 @@
 // Invariants:
 //   - Except for Client, nothing here affects a result, only latency, CPU time and memory.
 //   - A MemoryPool grants nothing beyond its capacity, and no account starves while the others release.
-//   - A Flow waits only beside foreground requests, and then receives at least its floor.
+//   - A Flow waits only beside foreground requests, and no class or flow starves while others are served.
 //   - An idle process has no additional wake-ups.
 package scheduling
 
