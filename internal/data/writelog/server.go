@@ -100,9 +100,12 @@ func (s *Server) storeBatch(message []byte, responder transport.Responder, isTim
 		}
 		responder.Reply(reply.encode())
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		responder.Fail(err)
-	} else if mustStartCommit {
+	case mustStartCommit && len(batch.Body) > logstore.MaxSmallBodySize: // Its connection is outside the event loop.
+		s.store.StartBulkCommit()
+	case mustStartCommit:
 		poller.StartTask(s.startCommitFunc) // The appends that have arrived together share the commit.
 	}
 }

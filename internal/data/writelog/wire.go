@@ -24,12 +24,12 @@ var (
 	// appendMethods gives bulk batches a connection of their own, so that no commit waits behind one.
 	appendMethods = [batchKindCount]transport.Method{
 		smallBatch: appendMethod,
-		bulkBatch:  {Code: appendMethod.Code, Lane: transport.LaneLogBulk, Name: appendMethod.Name},
+		bulkBatch:  {Code: appendMethod.Code, Lane: transport.LaneLogBulk, Name: appendMethod.Name, HasImmutableParts: true},
 	}
 	// timedAppendMethods need cluster version 3.
 	timedAppendMethods = [batchKindCount]transport.Method{
 		smallBatch: {Code: 0x0121, Lane: transport.LaneLog, Name: "log.append-timed"},
-		bulkBatch:  {Code: 0x0121, Lane: transport.LaneLogBulk, Name: "log.append-timed"},
+		bulkBatch:  {Code: 0x0121, Lane: transport.LaneLogBulk, Name: "log.append-timed", HasImmutableParts: true},
 	}
 
 	errClockMismatch = transport.NewError(0x0112, "the append is late, or the clocks of its writer and member differ")

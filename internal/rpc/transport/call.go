@@ -16,8 +16,8 @@ const fullQueueRetryDelay = 2 * time.Millisecond
 // must not block. reply is valid only during the call.
 type Callback func(reply []byte, err error)
 
-// Send sends the concatenation of parts, which it copies, without blocking. If the
-// result is nil, done runs exactly once, on another goroutine; otherwise never.
+// Send sends the concatenation of parts without blocking. It copies them, unless method.HasImmutableParts.
+// If the result is nil, done runs exactly once, on another goroutine; otherwise never.
 func (e *Endpoint) Send(to id.Node, method Method, done Callback, parts ...[]byte) error {
 	_, _, err := e.startCall(to, method, done, parts)
 	return err

@@ -17,7 +17,7 @@ var errNotMember = errors.New("it is not a known member")
 // connectPeer returns a connection that queues requests while it dials. It requires e.mutex.
 func (e *Endpoint) connectPeer(key route) *outbound {
 	peer, stream := key.peer, newStream()
-	_ = stream.writeFrame(frameHeader{kind: frameHello}, [][]byte{[]byte(e.config.Self)}, unlimited)
+	_ = stream.writeFrame(frameHeader{kind: frameHello, call: callID(key.lane)}, [][]byte{[]byte(e.config.Self)}, unlimited)
 	caller := newOutbound(stream)
 	caller.watchdog = &watchdog{stream: stream, hasOutstandingCalls: caller.hasOutstandingCalls}
 	ctx, cancel := context.WithCancelCause(e.lifetime)
@@ -31,10 +31,10 @@ func (e *Endpoint) connectPeer(key route) *outbound {
 	caller.mutex.Unlock()
 	e.goroutines.Go(func() {
 		defer cancel(nil)
-		conn, err := e.dialPeer(ctx, members, peer)
+		conn, err := e.dialPeer(ctx, members, key)
 		e.recordConnectResult(ctx, key, err)
 		if err == nil {
-			err = e.receiveFrames(ctx, stream, conn, func(header frameHeader, body *bufferpool.Buffer) {
+			err = e.receiveFrames(ctx, stream, conn, key.lane.hasBulkReplies(), func(header frameHeader, body *bufferpool.Buffer) {
 				caller.handleFrame(header, body.Bytes)
 				body.Release()
 			})
@@ -46,18 +46,18 @@ func (e *Endpoint) connectPeer(key route) *outbound {
 	return caller
 }
 
-// dialPeer returns a verified connection to peer. members may be nil.
-func (e *Endpoint) dialPeer(ctx context.Context, members *Members, peer id.Node) (net.Conn, error) {
-	if members != nil && members.Registered[peer] == (Identity{}) {
+// dialPeer returns a verified connection. members may be nil.
+func (e *Endpoint) dialPeer(ctx context.Context, members *Members, key route) (net.Conn, error) {
+	if members != nil && members.Registered[key.peer] == (Identity{}) {
 		return nil, errNotMember
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxSilentIntervals*pingInterval)
 	defer cancel()
-	conn, err := e.config.Dial(ctx, peer)
+	conn, err := e.config.Dial(ctx, key.peer)
 	if err != nil {
 		return nil, err
 	}
-	if err := e.verifyServer(ctx, conn, members, peer); err != nil {
+	if err := e.verifyServer(ctx, conn, members, key); err != nil {
 		_ = getUnderlyingConn(conn).Close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}

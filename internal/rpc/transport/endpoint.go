@@ -27,6 +27,12 @@ const (
 	LaneLogBulk             // Large log appends.
 )
 
+// hasBulkRequests reports whether the server reads the connection of l outside the event loop.
+func (l Lane) hasBulkRequests() bool { return l == LaneBulk || l == LaneLogBulk }
+
+// hasBulkReplies is hasBulkRequests for the caller.
+func (l Lane) hasBulkReplies() bool { return l == LaneBulk }
+
 // Method describes one kind of request.
 type Method struct {
 	Code uint16
@@ -39,6 +45,8 @@ type Method struct {
 	// ReservesMemory makes a request wait for the pool of SetMemoryPool. To exclude a deadlock between
 	// nodes, its handler must not wait for any request on the same Lane, or for a handler that does.
 	ReservesMemory bool
+	// HasImmutableParts means that the parts of a request never change, so that Send need not copy large ones.
+	HasImmutableParts bool
 }
 
 // Handler serves a request on its own goroutine. ctx ends when the caller cancels
@@ -170,13 +178,17 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		if e.config.Identify != nil {
 			server.peer = e.config.Identify(conn)
 		}
-		err := e.receiveFrames(ctx, stream, conn, func(header frameHeader, body *bufferpool.Buffer) { server.handleFrame(ctx, header, body) })
+		lane, err := stream.readLane(ctx, conn)
+		if err == nil {
+			err = e.receiveFrames(ctx, stream, conn, lane.hasBulkRequests(), func(header frameHeader, body *bufferpool.Buffer) { server.handleFrame(ctx, header, body) })
+		}
 		e.config.Logger.Debug("inbound connection ended", "peer", server.peer, "error", err)
 	})
 }
 
 // receiveFrames connects stream, and passes its frames to handle until conn fails or ctx ends.
-func (e *Endpoint) receiveFrames(ctx context.Context, stream *stream, conn net.Conn, handle func(frameHeader, *bufferpool.Buffer)) error {
+// With isBulk, the calling goroutine reads them, so that they delay no handler of the event loop.
+func (e *Endpoint) receiveFrames(ctx context.Context, stream *stream, conn net.Conn, isBulk bool, handle func(frameHeader, *bufferpool.Buffer)) error {
 	receive := func() error {
 		stream.connect(conn)
 		e.connectionCount.Add(1)
@@ -194,7 +206,9 @@ func (e *Endpoint) receiveFrames(ctx context.Context, stream *stream, conn net.C
 	if underlying, ok := getUnderlyingConn(conn).(*socket); ok {
 		e.usesPoller.Store(true)
 		extendKeepAlive(underlying.Conn)
-		return poller.Serve(underlying.Socket, receive)
+		if !isBulk {
+			return poller.Serve(underlying.Socket, receive)
+		}
 	}
 	return receive()
 }
@@ -226,7 +240,7 @@ func (e *Endpoint) replaceOutbound(key route, previous *outbound) (*outbound, er
 		return nil, newUnreachableError(key.peer, errEndpointClosed)
 	case current != nil && current != previous:
 	case key.peer == e.config.Self:
-		e.routes[key] = e.connectLoopback()
+		e.routes[key] = e.connectLoopback(key.lane)
 	default:
 		e.routes[key] = e.connectPeer(key)
 	}

@@ -48,16 +48,17 @@ func (e *Endpoint) SetMembers(members *Members) {
 }
 
 // verifyServer runs before any queued request is sent, because a server without a handshake would execute it.
-func (e *Endpoint) verifyServer(ctx context.Context, conn net.Conn, members *Members, peer id.Node) error {
+func (e *Endpoint) verifyServer(ctx context.Context, conn net.Conn, members *Members, key route) error {
 	defer context.AfterFunc(ctx, func() { _ = getUnderlyingConn(conn).Close() })()
 	call := func(method Method, request, response any) error {
+		method.Lane = key.lane
 		return callSynchronously(conn, method, request, response)
 	}
 	switch {
 	case members != nil:
-		return verifyMember(call, members, peer)
+		return verifyMember(call, members, key.peer)
 	case e.config.VerifyServer != nil:
-		return e.config.VerifyServer(ctx, peer, call)
+		return e.config.VerifyServer(ctx, key.peer, call)
 	default:
 		return nil
 	}
@@ -85,7 +86,7 @@ func callSynchronously(conn net.Conn, method Method, request, response any) erro
 	}
 	frame := bufferpool.Get(0)
 	defer frame.Release()
-	appendFrame(frame, frameHeader{kind: frameRequest, code: method.Code}, [][]byte{encoded})
+	appendFrame(frame, frameHeader{kind: frameRequest, code: method.Code, call: callID(method.Lane)}, [][]byte{encoded})
 	if _, err := conn.Write(frame.Bytes); err != nil {
 		return err
 	}

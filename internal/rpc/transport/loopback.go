@@ -13,7 +13,7 @@ const maxLoopbackFrames = 4096
 
 type loopbackFrame struct {
 	header frameHeader
-	body   *bufferpool.Buffer
+	body   queuedFrames
 }
 
 // loopbackRequests queues an endpoint's requests to itself, so that no handler
@@ -25,17 +25,17 @@ type loopbackRequests struct {
 	wakeWorker  chan struct{}
 	runFunc     func() // runner.Run, bound once.
 	endpoint    *Endpoint
+	lane        Lane
 }
 
 func (l *loopbackRequests) writeFrame(header frameHeader, parts [][]byte, queueLimit int) error {
 	if l.queuedBytes.Load() >= int64(queueLimit) {
 		return ErrQueueFull
 	}
-	body := bufferpool.Join(parts)
-	length := len(body.Bytes)
+	kept, copied := keepParts(header, parts)
 	select {
-	case l.frames <- loopbackFrame{header: header, body: body}:
-		l.queuedBytes.Add(int64(length))
+	case l.frames <- loopbackFrame{header: header, body: queuedFrames{bufferpool.Join(copied), kept}}:
+		l.queuedBytes.Add(int64(bufferpool.SumLengths(parts)))
 		l.scheduleRun()
 		return nil
 	default:
@@ -48,7 +48,7 @@ func (l *loopbackRequests) scheduleRun() {
 	if !mustRun {
 		return
 	}
-	isDeferred := l.endpoint.usesPoller.Load() && poller.Defer(l.runFunc)
+	isDeferred := !l.lane.hasBulkRequests() && l.endpoint.usesPoller.Load() && poller.Defer(l.runFunc)
 	if !isDeferred {
 		notify.Send(l.wakeWorker)
 	}
@@ -69,8 +69,8 @@ func (l loopbackReplies) writeFrame(header frameHeader, parts [][]byte, _ int) e
 func (loopbackReplies) close() {}
 
 // connectLoopback returns a connection from the endpoint to itself.
-func (e *Endpoint) connectLoopback() *outbound {
-	requests := &loopbackRequests{endpoint: e, frames: make(chan loopbackFrame, maxLoopbackFrames), wakeWorker: make(chan struct{}, 1)}
+func (e *Endpoint) connectLoopback(lane Lane) *outbound {
+	requests := &loopbackRequests{endpoint: e, lane: lane, frames: make(chan loopbackFrame, maxLoopbackFrames), wakeWorker: make(chan struct{}, 1)}
 	caller := newOutbound(requests)
 	server := newInbound(e, loopbackReplies{caller: caller})
 	server.peer = e.config.Self
@@ -81,8 +81,9 @@ func (e *Endpoint) connectLoopback() *outbound {
 		defer handlerMutex.Unlock()
 		for count := len(requests.frames); count > 0 && e.lifetime.Err() == nil; count-- {
 			frame := <-requests.frames
-			requests.queuedBytes.Add(-int64(len(frame.body.Bytes)))
-			server.handleFrame(e.lifetime, frame.header, frame.body)
+			body := frame.body.joinParts()
+			requests.queuedBytes.Add(-int64(len(body.Bytes)))
+			server.handleFrame(e.lifetime, frame.header, body)
 		}
 	}
 	e.goroutines.Go(func() {

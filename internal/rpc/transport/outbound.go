@@ -50,7 +50,7 @@ func (o *outbound) sendRequest(method Method, done Callback, parts [][]byte) (ca
 	if o.watchdog != nil {
 		o.watchdog.arm()
 	}
-	err = o.sink.writeFrame(frameHeader{kind: frameRequest, code: method.Code, call: call}, parts, maxQueuedRequests)
+	err = o.sink.writeFrame(frameHeader{kind: frameRequest, code: method.Code, call: call, hasImmutableParts: method.HasImmutableParts}, parts, maxQueuedRequests)
 	// A concurrent failure may have taken the callback, and then reports through it.
 	if err != nil && o.takeCallback(call) != nil {
 		return 0, err

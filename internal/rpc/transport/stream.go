@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -21,7 +22,7 @@ const (
 
 // frameSink is the sending half of a connection.
 type frameSink interface {
-	// writeFrame copies parts and does not block. It returns ErrQueueFull if
+	// writeFrame copies parts, unless header.hasImmutableParts, and does not block. It returns ErrQueueFull if
 	// queueLimit bytes or more are queued, and discards frames once closed.
 	writeFrame(header frameHeader, parts [][]byte, queueLimit int) error
 	close()
@@ -50,6 +51,18 @@ func newStream() *stream {
 	s := &stream{isFlushing: true}
 	s.startFlushFunc = s.startFlush
 	return s
+}
+
+// readLane waits for the first frame of an accepted connection, and leaves it to s.reader. It closes conn after an error.
+func (s *stream) readLane(ctx context.Context, conn net.Conn) (Lane, error) {
+	closeConn := func() { _ = getUnderlyingConn(conn).Close() }
+	defer context.AfterFunc(ctx, closeConn)()
+	s.reader.source = conn
+	call, err := s.reader.peekCall()
+	if err != nil {
+		closeConn()
+	}
+	return Lane(call), err
 }
 
 func (s *stream) connect(conn net.Conn) {
@@ -93,7 +106,7 @@ func (s *stream) writeFrame(header frameHeader, parts [][]byte, queueLimit int) 
 	if !mustFlush {
 		return err
 	}
-	isDeferred := s.socket != nil && poller.Defer(s.startFlushFunc)
+	isDeferred := s.socket != nil && bufferpool.SumLengths(parts) <= maxInlineWrite && poller.Defer(s.startFlushFunc)
 	if !isDeferred {
 		s.startFlush()
 	}
@@ -125,16 +138,15 @@ func (s *stream) enqueueFrame(header frameHeader, parts [][]byte, queueLimit int
 // takeQueue removes and returns the oldest frames if the queue holds at most maxLength bytes.
 // If the queue is empty, the caller's turn as flusher ends.
 func (s *stream) takeQueue(maxLength int) (queue *bufferpool.Buffer, isEmpty bool) {
+	var taken queuedFrames
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.queue.length == 0 {
+	if isEmpty = s.queue.length == 0; isEmpty {
 		s.isFlushing = false
-		return nil, true
+	} else if s.queue.length <= maxLength {
+		taken = s.queue.takeOldest()
 	}
-	if s.queue.length <= maxLength {
-		queue = s.queue.takeBuffer()
-	}
-	return queue, false
+	s.mutex.Unlock()
+	return taken.joinParts(), isEmpty
 }
 
 // flushInline writes a short queue without blocking, and reports whether nothing is left.

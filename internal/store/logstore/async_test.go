@@ -80,7 +80,7 @@ func TestAsyncCommitsSurviveConcurrentSealsRotationAndClose(t *testing.T) {
 				if slots <- struct{}{}; sequence == 100 {
 					progress.Done()
 				}
-				if store.startAppend(segmentID, newBatch(sequence, 1+random.IntN(20<<10)), 0, func(err error) {
+				if store.startAppend(segmentID, newBatch(sequence, 1+random.IntN(20<<10<<(index/2*3))), 0, func(err error) {
 					assert.NoError(t, err)
 					syncedCounts[index].Add(1)
 					<-slots

@@ -43,16 +43,19 @@ func newCommitter(table *fileTable) *committer {
 func (c *committer) takeIdleGroupLocked() (taken *group) {
 	count := len(c.idleGroups)
 	if count == 0 {
-		return &group{sectors: fileio.AllocateAligned(groupCapacity)}
+		taken = new(group)
+	} else {
+		taken, c.idleGroups = c.idleGroups[count-1], c.idleGroups[:count-1]
 	}
-	taken, c.idleGroups = c.idleGroups[count-1], c.idleGroups[:count-1]
+	taken.sectors = fileio.GetDirectBuffer(groupCapacity)
 	return taken
 }
 
 func (c *committer) releaseGroupLocked(released *group) {
+	released.sectors.Release()
 	if len(c.idleGroups) < maxIdleGroups {
 		clear(released.entries)
-		*released = group{sectors: released.sectors, entries: released.entries[:0]}
+		*released = group{entries: released.entries[:0]}
 		c.idleGroups = append(c.idleGroups, released)
 	}
 }
@@ -88,7 +91,7 @@ func (c *committer) isOnLastFileLocked() bool {
 		c.table.countSpareFilesLocked().bytes <= int64(max(0, len(c.small.queue)+len(c.bulk.queue)-1))*MinFileSize
 }
 
-// appendLocked is Store.Append for a writable segment.
+// appendLocked is Store.Append for a writable segment. It releases the mutex while it copies a large batch.
 func (c *committer) appendLocked(target *segment, batch Batch, done func(error)) (mustStartCommit bool, err error) {
 	selected, isSmall := c.small, len(batch.Body) <= MaxSmallBodySize && !batch.IsBulk
 	if !isSmall {
@@ -100,24 +103,17 @@ func (c *committer) appendLocked(target *segment, batch Batch, done func(error))
 	if c.isOnLastFileLocked() {
 		return false, ErrFull
 	}
-	isScheduled := len(selected.queue) > 0
-	if queued := selected.enqueueBatchLocked(target, batch, done); isSmall && queued.firstSmallTime.IsZero() {
+	isScheduled, isLarge := len(selected.queue) > 0, len(batch.Body) > MaxSmallBodySize
+	if isLarge {
+		selected.enqueueLargeBatchLocked(target, batch, done)
+	} else if queued := selected.enqueueBatchLocked(target, batch, done); isSmall && queued.firstSmallTime.IsZero() {
 		queued.firstSmallTime = time.Now()
 	}
 	if selected.hasFileLocked() && selected.file.supportsSyncedWrites {
-		return !isScheduled && selected.hasFreeSlotLocked(), nil
+		return isLarge || !isScheduled && selected.hasFreeSlotLocked(), nil
 	}
-	selected.wakeLocked()
+	c.wakeLanesLocked()
 	return false, nil
-}
-
-func (c *committer) startCommit() {
-	c.mutex.Lock()
-	next := c.small.scheduleLocked()
-	c.mutex.Unlock()
-	if next != nil {
-		c.small.startGroup(next)
-	}
 }
 
 // commitBatches stores batches in target and waits for their sync.

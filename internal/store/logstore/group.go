@@ -12,10 +12,12 @@ const groupCapacity = MinFileSize - 2*pageSize
 // group is a set of entries that share one write and one sync.
 type group struct {
 	// sectors has groupCapacity bytes, whose payloads hold streamSize bytes of entries.
-	sectors    []byte
+	sectors    fileio.DirectBuffer
 	streamSize int
 	entries    []queuedEntry
 	waiters    []func(error)
+	// isEncoding is true while an append copies its entry without the mutex.
+	isEncoding bool
 	// firstSmallTime is the arrival of the first small append, or zero if there is none.
 	firstSmallTime time.Time
 
@@ -41,24 +43,23 @@ func (g *group) computeLength(addedStreamSize int) int {
 	return length
 }
 
+func (g *group) canAdd(streamSize int) bool {
+	return !g.isEncoding && g.computeLength(streamSize) <= groupCapacity
+}
+
 func (g *group) getEndOffset() int { return g.offset + alignUp(g.writeLength) }
 
 // encode returns the bytes to write. Each group starts on a page of its own, so a torn write cannot damage an earlier one.
-func (g *group) encode() (data []byte, release func()) {
-	length := endGroup(g.sectors, g.streamSize)
-	data, release = g.sectors[:g.writeLength], func() {}
-	if len(data) >= fileio.MinContiguousLength { // Contiguous memory saves the disk more time than the copy takes.
-		buffer := fileio.GetDirectBuffer(len(data))
-		data, release = append(buffer.Bytes[:0], data...), buffer.Release
-	}
+func (g *group) encode() []byte {
+	data, length := g.sectors.Bytes[:g.writeLength], endGroup(g.sectors.Bytes, g.streamSize)
 	stampSectors(data[:length], g.offset, g.record.Key, g.record.Generation, g.syncedEnd/pageSize)
 	encodeFiller(data[length:], g.offset+length, g.record.Key)
-	return data, release
+	return data
 }
 
 // encodeEndPage returns the first page of an unwritten file in which g is synced. It overwrites g.sectors.
 func (g *group) encodeEndPage() []byte {
-	page := g.sectors[:pageSize]
+	page := g.sectors.Bytes[:pageSize]
 	clear(page)
 	stampSectors(page, 0, g.record.Key, g.record.Generation, g.getEndOffset()/pageSize)
 	return page
@@ -70,9 +71,7 @@ func (g *group) startWrite(done func(error)) {
 		go done(g.err)
 		return
 	}
-	data, release := g.encode()
-	g.file.startSyncedWrite(data, g.offset, func(err error) {
-		release()
+	g.file.startSyncedWrite(g.encode(), g.offset, func(err error) {
 		if err == nil && g.record.IsUnwritten {
 			g.file.startSyncedWrite(g.encodeEndPage(), 0, done)
 		} else {

@@ -53,7 +53,9 @@ func newBatch(sequence id.Sequence, size int) Batch {
 
 func (s testStore) startAppend(segmentID id.Segment, batch Batch, acknowledged id.Sequence, done func(error)) error {
 	mustStartCommit, err := s.Append(segmentID, batch, acknowledged, done)
-	if mustStartCommit {
+	if mustStartCommit && len(batch.Body) > MaxSmallBodySize {
+		s.StartBulkCommit()
+	} else if mustStartCommit {
 		s.StartCommit()
 	}
 	return err

@@ -21,17 +21,38 @@ type lane struct {
 	padding paddingSelector
 }
 
-// enqueueBatchLocked adds batch to the last queued group, or to a new one.
-func (l *lane) enqueueBatchLocked(target *segment, batch Batch, done func(error)) *group {
-	if len(l.queue) == 0 || l.queue[len(l.queue)-1].computeLength(entryHeaderSize+len(batch.Body)) > groupCapacity {
+// reserveEntryLocked adds batch to the last queued group, or to a new one. The caller encodes it at the stream offset position.
+func (l *lane) reserveEntryLocked(target *segment, batch Batch, done func(error)) (last *group, position int) {
+	size := entryHeaderSize + len(batch.Body)
+	if len(l.queue) == 0 || !l.queue[len(l.queue)-1].canAdd(size) {
 		l.queue = append(l.queue, l.takeIdleGroupLocked())
 	}
-	last := l.queue[len(l.queue)-1]
-	last.entries = append(last.entries, queuedEntry{target, l.index.locateBatch(batch, nil, last.streamSize+entryHeaderSize)})
-	last.streamSize = encodeEntry(last.sectors, last.streamSize, entry{volume: target.volume, segment: target.id, batch: batch})
+	last = l.queue[len(l.queue)-1]
+	position, last.streamSize = last.streamSize, last.streamSize+size
+	last.entries = append(last.entries, queuedEntry{target, l.index.locateBatch(batch, nil, position+entryHeaderSize)})
 	last.waiters = append(last.waiters, done)
 	target.pendingCount++
+	return last, position
+}
+
+func (l *lane) enqueueBatchLocked(target *segment, batch Batch, done func(error)) *group {
+	last, position := l.reserveEntryLocked(target, batch, done)
+	encodeEntry(last.sectors.Bytes, position, entry{target.volume, target.id, batch})
 	return last
+}
+
+// enqueueLargeBatchLocked releases the mutex during the copy, so that no commit waits for it. The caller must then start the group.
+func (l *lane) enqueueLargeBatchLocked(target *segment, batch Batch, done func(error)) {
+	last, position := l.reserveEntryLocked(target, batch, done)
+	last.isEncoding = true
+	l.workers.Add(1)
+	defer l.workers.Done()
+	l.mutex.Unlock()
+	encodeEntry(last.sectors.Bytes, position, entry{target.volume, target.id, batch})
+	l.mutex.Lock()
+	if last.isEncoding = false; l.isClosed {
+		l.wakeLanesLocked()
+	}
 }
 
 // hasFreeSlotLocked reports whether another group may start. Otherwise the completion of one in flight starts it.
@@ -46,7 +67,7 @@ func (l *lane) hasFreeSlotLocked() bool {
 
 // dequeueGroupLocked returns the next group, which the caller must pass to startGroup, or nil if it has to wait.
 func (l *lane) dequeueGroupLocked() *group {
-	if len(l.queue) == 0 || !l.hasFreeSlotLocked() {
+	if len(l.queue) == 0 || l.queue[0].isEncoding || !l.hasFreeSlotLocked() {
 		return nil
 	}
 	next := l.queue[0]
@@ -108,13 +129,15 @@ func (l *lane) wakeLocked() {
 	}
 }
 
-// scheduleLocked returns a group that the caller must pass to startGroup, or nil. The encoding of bulk records never delays the caller.
-func (l *lane) scheduleLocked() (next *group) {
-	if !l.isBulk {
-		next = l.dequeueGroupLocked()
-	}
+// startCommit starts the next group of l on the calling goroutine, and all others on new ones.
+func (l *lane) startCommit() {
+	l.mutex.Lock()
+	next := l.dequeueGroupLocked()
 	l.wakeLanesLocked()
-	return next
+	l.mutex.Unlock()
+	if next != nil {
+		l.startGroup(next)
+	}
 }
 
 func (l *lane) startGroup(started *group) {
@@ -136,7 +159,11 @@ func (l *lane) finishGroup(finished *group, err error) {
 		results = append(results, l.completeGroupLocked(l.inFlight[0]))
 		l.inFlight = slices.Delete(l.inFlight, 0, 1)
 	}
-	next := l.scheduleLocked()
+	var next *group
+	if !l.isBulk { // The checksums of bulk records must not delay the event loop.
+		next = l.dequeueGroupLocked()
+	}
+	l.wakeLanesLocked()
 	l.mutex.Unlock()
 	if next != nil {
 		l.startGroup(next)

@@ -67,7 +67,7 @@ func (s *Store) OpenSegment(ctx context.Context, volume id.Volume, segmentID id.
 // Append queues a copy of batch and does not block. If err is nil, done runs once,
 // after the sync, and must not block. acknowledged is the last sequence that the
 // writer knows to be durable. Batches may arrive in any order, and again.
-// If mustStartCommit is true, a call of StartCommit must follow.
+// If mustStartCommit is true, a call of StartCommit or StartBulkCommit must follow.
 func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequence, done func(error)) (mustStartCommit bool, err error) {
 	if err := batch.validateSize(); err != nil {
 		return false, err
@@ -85,7 +85,10 @@ func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequen
 }
 
 // StartCommit submits the queued appends. It blocks as fileio.StartSyncedWrite does.
-func (s *Store) StartCommit() { s.committer.startCommit() }
+func (s *Store) StartCommit() { s.committer.small.startCommit() }
+
+// StartBulkCommit is StartCommit for a goroutine on which no commit waits, and which may therefore compute the checksums of bulk records.
+func (s *Store) StartBulkCommit() { s.committer.bulk.startCommit() }
 
 // IsWritable reports whether a segment is open and not sealed.
 func (s *Store) IsWritable(segmentID id.Segment) bool {
