@@ -6,8 +6,54 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// takeoverDelay is how long the leader may run tasks before it loses its role.
-const takeoverDelay = 500 * time.Microsecond
+const (
+	// takeoverDelay is how long the leader may run tasks before it loses its role.
+	takeoverDelay = 500 * time.Microsecond
+	// maxTakeoverDelay applies instead to a single task that is rarely slow. One setting of the alarm then serves many iterations.
+	maxTakeoverDelay = 2 * time.Millisecond
+	// A run of takeoverDelay or more adds slowRunPenalty to source.slowScore, and any other subtracts 1.
+	// A source is slow above slowRunPenalty, so that one preemption does not suffice.
+	slowRunPenalty = 16
+	maxSlowScore   = 4 * slowRunPenalty
+)
+
+// LeaveLoop makes another worker the leader at once. A handler calls it before it blocks or computes for long.
+// A call from any other goroutine costs at most a needless change of the leader.
+func LeaveLoop() {
+	if p := startedPoller.Load(); p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.takeoverTime != 0 {
+			p.replaceLeaderLocked()
+		}
+	}
+}
+
+func (p *poller) replaceLeaderLocked() {
+	p.removeLeaderLocked()
+	go p.runWorkerFunc()
+}
+
+// limitTaskLocked bounds the time for which next can delay the other tasks and events.
+func (w *worker) limitTaskLocked(next task, now time.Duration) {
+	switch {
+	case w.leader != w:
+	case now >= w.takeoverTime:
+		w.replaceLeaderLocked()
+	case next.source != nil && next.source.slowScore > slowRunPenalty:
+		w.takeoverAlarm.requireExpiry(now, 0, w.takeoverTime-now)
+	default:
+		w.takeoverAlarm.requireExpiry(now, w.takeoverTime-now, maxTakeoverDelay)
+	}
+}
+
+func (s *source) recordRun(duration time.Duration) {
+	if duration >= takeoverDelay {
+		s.slowScore = min(s.slowScore+slowRunPenalty, maxSlowScore)
+	} else {
+		s.slowScore = max(s.slowScore-1, 0)
+	}
+}
 
 // handleStandbyEvent runs when takeoverAlarm expires, or an event arrives while there
 // is no leader. It returns false, which makes Go's poller wait for the next edge.
@@ -19,9 +65,13 @@ func (p *poller) handleStandbyEvent(uintptr) bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.takeoverTime != 0 && readMonotonic() >= p.takeoverTime {
+	switch now := readMonotonic(); {
+	case p.takeoverTime == 0:
+	case now >= p.takeoverTime:
 		p.removeLeaderLocked()
 		needsWorker = p.hasTaskLocked()
+	default: // The alarm was set for an earlier iteration.
+		p.takeoverAlarm.requireExpiry(now, 0, maxTakeoverDelay)
 	}
 	if needsWorker && p.leader == nil {
 		go p.runWorkerFunc()

@@ -17,6 +17,9 @@ const (
 	// so the score stays positive while four requests in five are serial.
 	overlapPenalty = 4
 	maxSerialScore = 16
+	// A leader whose mean wait is below maxLoadedWait polls for any requests, which then costs each little.
+	maxLoadedWait   = 300 * time.Microsecond
+	meanWaitDivisor = 64
 	// loadSampleInterval is how long a count of the machine's runnable threads is used.
 	loadSampleInterval = 100 * time.Millisecond
 )
@@ -35,8 +38,7 @@ func readMonotonic() time.Duration { return time.Since(timeOrigin) }
 // NoteRequest reports a latency-critical request. It is serial if it is at most MaxSerialLength
 // long and its sender has no other in flight. It never blocks.
 //
-// Only a connection that sends nearly all requests can cause polling. With many clients, a saved
-// wake-up is a small part of their latency, and polling would double the CPU time of a request.
+// At a low rate, only a connection that sends nearly all requests causes polling, because that doubles their CPU time.
 func NoteRequest(isSerial bool) {
 	lastRequestTime.Store(int64(readMonotonic()))
 	if p := startedPoller.Load(); p != nil {
@@ -62,7 +64,7 @@ func hasRecentRequest() bool {
 }
 
 // EnableBusyPolling lets the leader poll for up to duration instead of sleeping, while requests
-// are serial and the machine has at most coreCount/2 runnable threads.
+// are serial or frequent, and the machine has at most coreCount/2 runnable threads.
 func EnableBusyPolling(duration time.Duration, coreCount int) {
 	busyPolling.Store(&busyPollPolicy{duration: duration, maxRunnableCount: coreCount / 2, countRunnableThreads: countRunnableThreads})
 }
@@ -78,8 +80,8 @@ type busyPollPolicy struct {
 }
 
 // getDuration returns how long the present load permits polling. p may be nil.
-func (p *busyPollPolicy) getDuration(now time.Duration) time.Duration {
-	if p == nil || serialScore.Load() <= 0 {
+func (p *busyPollPolicy) getDuration(now, meanWait time.Duration) time.Duration {
+	if p == nil || serialScore.Load() <= 0 && meanWait >= maxLoadedWait {
 		return 0
 	}
 	if now >= p.nextSampleTime {

@@ -8,20 +8,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestPollingRequiresMostlySerialRequests(t *testing.T) {
+func TestPollingRequiresMostlySerialOrFrequentRequests(t *testing.T) {
 	policy := &busyPollPolicy{duration: time.Millisecond, countRunnableThreads: func() (int, error) { return 0, nil }}
 	client := new(source)
 	for overlapPeriod, expected := range map[int]time.Duration{1: 0, 4: 0, 6: policy.duration, 1000: policy.duration} {
 		for index := range 600 {
 			updateSerialScore(client, index%overlapPeriod != 0)
 		}
-		require.Equal(t, expected, policy.getDuration(0), "one request in %d overlaps", overlapPeriod)
-		require.Zero(t, (*busyPollPolicy)(nil).getDuration(0))
+		require.Equal(t, expected, policy.getDuration(0, maxLoadedWait), "one request in %d overlaps", overlapPeriod)
+		require.Zero(t, (*busyPollPolicy)(nil).getDuration(0, maxLoadedWait))
 	}
 	for range maxSerialScore {
 		updateSerialScore(new(source), true)
 	}
-	require.Zero(t, policy.getDuration(0), "many clients")
+	require.Zero(t, policy.getDuration(0, maxLoadedWait), "many clients")
+	require.Equal(t, policy.duration, policy.getDuration(0, maxLoadedWait-1))
 }
 
 func TestPollingRequiresIdleCores(t *testing.T) {
@@ -29,14 +30,14 @@ func TestPollingRequiresIdleCores(t *testing.T) {
 	threadCount := 2
 	policy := &busyPollPolicy{duration: time.Millisecond, maxRunnableCount: 2, countRunnableThreads: func() (int, error) { return threadCount, sampleErr }}
 	serialScore.Store(maxSerialScore)
-	require.Equal(t, policy.duration, policy.getDuration(0))
+	require.Equal(t, policy.duration, policy.getDuration(0, maxLoadedWait))
 	threadCount = 3
-	require.Equal(t, policy.duration, policy.getDuration(loadSampleInterval-1))
-	require.Zero(t, policy.getDuration(loadSampleInterval))
+	require.Equal(t, policy.duration, policy.getDuration(loadSampleInterval-1, maxLoadedWait))
+	require.Zero(t, policy.getDuration(loadSampleInterval, maxLoadedWait))
 	threadCount, sampleErr = 0, unix.EMFILE
-	require.Zero(t, policy.getDuration(2*loadSampleInterval))
+	require.Zero(t, policy.getDuration(2*loadSampleInterval, maxLoadedWait))
 	sampleErr = nil
-	require.Equal(t, policy.duration, policy.getDuration(3*loadSampleInterval))
+	require.Equal(t, policy.duration, policy.getDuration(3*loadSampleInterval, maxLoadedWait))
 	_, err := countRunnableThreads()
 	require.NoError(t, err)
 }

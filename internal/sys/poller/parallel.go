@@ -102,7 +102,5 @@ func (w *worker) runParallelIterationLocked() {
 		go w.runWorkerFunc()
 	}
 	w.runTasksLocked()
-	w.mutex.Unlock()
-	yieldProcessor()
-	w.mutex.Lock()
+	w.yieldLocked(readMonotonic())
 }

@@ -5,7 +5,7 @@
 // If that takes longer than takeoverDelay, another worker becomes the leader, so the loop uses more threads only when it needs them.
 //
 // Invariants:
-//   - A handler or task that blocks delays the others by takeoverDelay, plus any wait for a free processor.
+//   - A handler or task that blocks delays the others by at most maxTakeoverDelay, plus any wait for a free processor.
 //   - A handler runs on one thread at a time, and starts again after each later event.
 //   - Without recent requests there is no leader, so an idle process has no additional wake-ups.
 package poller
@@ -27,16 +27,17 @@ type source struct {
 	writable chan struct{}
 	// hasHangup is set before the handler runs for the end of the input or an error.
 	hasHangup atomic.Bool
-	// followUpScore is positive if another event usually follows one of this source
-	// within the polling duration. It belongs to the waiting leader.
+	// followUpScore is positive if another event usually follows one of this source soon. It belongs to the leader.
 	followUpScore int
+	// slowScore rises with each long run. poller.mutex guards it.
+	slowScore int
 }
 
 type poller struct {
 	// sourceEpoll contains the sources. standbyEpoll is in Go's poller, and contains
 	// takeoverAlarm, and sourceEpoll while there is no leader.
 	sourceEpoll, standbyEpoll int
-	takeoverAlarm             alarm
+	takeoverAlarm             lazyAlarm
 	runWorkerFunc             func() // runWorker, bound once so that starting it does not allocate.
 	// runningSource is the source of the task that has started last, or nil.
 	runningSource atomic.Pointer[source]
@@ -50,11 +51,13 @@ type poller struct {
 	tasks    []task
 	nextTask int
 	timers   timerQueue
+	// meanWait is the leader's recent time between the end of an iteration and the next event. It belongs to the leader.
+	meanWait time.Duration
 }
 
 // getPoller returns the one poller of the process, which is never closed.
 var getPoller = sync.OnceValues(func() (*poller, error) {
-	p := &poller{sources: map[int32]*source{}, timers: timerQueue{checkTime: never}}
+	p := &poller{sources: map[int32]*source{}, timers: timerQueue{checkTime: never}, meanWait: maxSleepDuration}
 	p.runWorkerFunc = p.runWorker
 	if err := p.createDescriptors(); err != nil {
 		return nil, err
@@ -77,7 +80,7 @@ func (p *poller) createDescriptors() (err error) {
 			return os.NewSyscallError("epoll_create1", err)
 		}
 	}
-	if p.takeoverAlarm, err = newAlarm(p.standbyEpoll); err != nil {
+	if p.takeoverAlarm.alarm, err = newAlarm(p.standbyEpoll); err != nil {
 		return err
 	}
 	if p.timers.alarm, err = newAlarm(p.sourceEpoll); err != nil {

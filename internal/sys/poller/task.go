@@ -35,17 +35,20 @@ func StartTask(function func()) {
 func (p *poller) hasTaskLocked() bool { return p.nextTask < len(p.tasks) }
 
 // runTasksLocked releases the mutex during each task.
-func (p *poller) runTasksLocked() {
-	for p.hasTaskLocked() {
-		next := p.takeTaskLocked()
-		p.mutex.Unlock()
-		p.runningSource.Store(next.source)
+func (w *worker) runTasksLocked() {
+	for w.hasTaskLocked() {
+		next, startTime := w.takeTaskLocked(), readMonotonic()
+		w.limitTaskLocked(next, startTime)
+		w.mutex.Unlock()
+		w.runningSource.Store(next.source)
 		if next.source != nil {
 			next.source.Run()
 		} else {
 			next.function()
 		}
-		p.mutex.Lock()
+		if w.mutex.Lock(); next.source != nil {
+			next.source.recordRun(readMonotonic() - startTime)
+		}
 	}
 }
 

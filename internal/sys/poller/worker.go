@@ -15,8 +15,12 @@ const (
 	// Otherwise it would sleep between requests, and each would wake it to poll every 20 µs.
 	maxSleepDuration = 8 * time.Millisecond
 	maxEventCount    = 64
+	// yieldInterval separates the yields of a leader that expects an event. After one, a ready goroutine takes the leader's thread.
+	yieldInterval = maxSleepDuration / 2
 	// wakeUpLatency is the typical part of a blocking wait that polling would save.
 	wakeUpLatency = 100 * time.Microsecond
+	// An event follows another soon if it does within minFollowUpDelay, or the polling duration, and wakeUpLatency.
+	minFollowUpDelay = 500 * time.Microsecond
 	// maxFollowUpScore bounds the magnitude of source.followUpScore.
 	maxFollowUpScore = 4
 )
@@ -26,6 +30,7 @@ type worker struct {
 	*poller
 	// lastSource is the source of the previous event, or nil after a timeout.
 	lastSource  *source
+	yieldTime   time.Duration
 	eventBuffer [maxEventCount]unix.EpollEvent
 }
 
@@ -37,7 +42,7 @@ func yieldProcessor()
 
 // runWorker returns when it finds another leader, or when the process is idle.
 func (p *poller) runWorker() {
-	w := &worker{poller: p}
+	w := &worker{poller: p, yieldTime: readMonotonic()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for p.acquireLeadershipLocked(w) {
@@ -45,6 +50,7 @@ func (p *poller) runWorker() {
 		w.collectTasksLocked(isActive && !p.hasTaskLocked())
 		if !isActive && !p.hasTaskLocked() {
 			p.removeLeaderLocked()
+			p.takeoverAlarm.cancelExpiry(readMonotonic())
 			return
 		}
 		if w.hasTaskLocked() && IsParallel() {
@@ -57,18 +63,31 @@ func (p *poller) runWorker() {
 
 // runIterationLocked returns when no task is left. The worker may have lost the leadership by then.
 func (w *worker) runIterationLocked() {
+	expectsEvent := w.lastSource != nil && w.lastSource.followUpScore > 0
 	w.takeoverTime, w.timers.checkTime = readMonotonic()+takeoverDelay, 0
-	w.takeoverAlarm.setDelay(takeoverDelay)
 	for hasTask := true; hasTask; hasTask = w.hasTaskLocked() {
 		w.runTasksLocked()
-		w.mutex.Unlock()
-		yieldProcessor()
-		w.mutex.Lock()
+		if now := readMonotonic(); !expectsEvent || now-w.yieldTime >= yieldInterval {
+			w.yieldLocked(now)
+		}
 	}
-	if w.leader == w {
-		w.takeoverTime = 0
-		w.takeoverAlarm.cancelExpiry()
+	if w.leader != w {
+		return
 	}
+	if w.takeoverTime = 0; expectsEvent { // Nothing waits for this system call.
+		w.takeoverAlarm.requireExpiry(readMonotonic(), maxTakeoverDelay/2, maxTakeoverDelay)
+	} else {
+		w.takeoverAlarm.cancelExpiry(readMonotonic())
+	}
+}
+
+func (w *worker) yieldLocked(now time.Duration) {
+	if w.yieldTime = now; w.leader == w { // The ready goroutine may run for long.
+		w.takeoverAlarm.requireExpiry(now, 0, maxTakeoverDelay)
+	}
+	w.mutex.Unlock()
+	yieldProcessor()
+	w.mutex.Lock()
 }
 
 // collectTasksLocked queues the handlers of new events, and then the expired timers, so that a reply that has
@@ -76,7 +95,7 @@ func (w *worker) runIterationLocked() {
 func (w *worker) collectTasksLocked(mayWait bool) {
 	var deadline time.Duration
 	if mayWait {
-		deadline = min(readMonotonic()+maxSleepDuration, w.timers.getFirstDeadline())
+		deadline = min(w.yieldTime+maxSleepDuration, w.timers.getFirstDeadline())
 	}
 	w.timers.checkTime = deadline
 	w.mutex.Unlock()
@@ -107,12 +126,12 @@ func (w *worker) addEventLocked(ready *source, events uint32) {
 
 // waitForEvents returns none if deadline passes first.
 func (w *worker) waitForEvents(policy *busyPollPolicy, deadline time.Duration) (events []unix.EpollEvent) {
-	start, previous := readMonotonic(), w.lastSource
-	duration := policy.getDuration(start)
-	if previous == nil || duration == 0 || deadline == 0 {
-		return takeEvents(w.sourceEpoll, w.eventBuffer[:], deadline-start)
+	if deadline == 0 {
+		return takeEvents(w.sourceEpoll, w.eventBuffer[:], 0)
 	}
-	for previous.followUpScore > 0 && len(events) == 0 && readMonotonic() < min(start+duration, deadline) {
+	start, previous := readMonotonic(), w.lastSource
+	duration := policy.getDuration(start, w.meanWait)
+	for previous != nil && previous.followUpScore > 0 && len(events) == 0 && readMonotonic() < min(start+duration, deadline) {
 		if events = takeEvents(w.sourceEpoll, w.eventBuffer[:], 0); len(events) == 0 {
 			// The kernel may have queued a woken thread on this core, even if others are idle.
 			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
@@ -121,9 +140,13 @@ func (w *worker) waitForEvents(policy *busyPollPolicy, deadline time.Duration) (
 	if len(events) == 0 {
 		events = takeEvents(w.sourceEpoll, w.eventBuffer[:], deadline-readMonotonic())
 	}
-	if len(events) > 0 && readMonotonic()-start < duration+wakeUpLatency {
+	wait := readMonotonic() - start
+	w.meanWait += (min(wait, maxSleepDuration) - w.meanWait) / meanWaitDivisor
+	switch {
+	case previous == nil:
+	case len(events) > 0 && wait < max(duration, minFollowUpDelay)+wakeUpLatency:
 		previous.followUpScore = min(previous.followUpScore+1, maxFollowUpScore)
-	} else {
+	default:
 		previous.followUpScore = max(previous.followUpScore-1, -maxFollowUpScore)
 	}
 	return events
