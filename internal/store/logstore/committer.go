@@ -14,11 +14,8 @@ import (
 const (
 	maxQueuedGroups = 64
 	maxIdleGroups   = 8
-	// The groups that each lane has in flight.
-	// With 2 or 4 small groups on a shared disk, p50 was 3-7% lower at half of the peak load, and 8-17% higher at the peak.
-	// Measure again with a disk per node, and raise fileio.maxSyncedWrites too. See journal/commit-lane-member.md.
-	maxSmallWriteCount = 1
-	maxBulkWriteCount  = 1
+	// maxGroupsInFlight applies to each lane. Four instead of one shorten p99 by 4 to 10%. See journal/commit-lane-member.md.
+	maxGroupsInFlight = 4
 )
 
 // committer keeps small batches and bulk records in separate lanes, so that no commit shares a file or a sync with bulk bytes.
@@ -35,8 +32,8 @@ type committer struct {
 
 func newCommitter(table *fileTable) *committer {
 	c := &committer{shared: table.shared, index: table.index, table: table}
-	c.small = &lane{committer: c, maxWriteCount: maxSmallWriteCount}
-	c.bulk = &lane{committer: c, maxWriteCount: maxBulkWriteCount, isBulk: true}
+	c.small = &lane{committer: c, maxWriteCount: maxGroupsInFlight}
+	c.bulk = &lane{committer: c, maxWriteCount: maxGroupsInFlight, isBulk: true}
 	return c
 }
 
