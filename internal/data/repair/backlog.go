@@ -49,6 +49,8 @@ type backlog struct {
 	staleClients staleClients
 	// lastLossTransfer is when this node last stopped reporting a possible loss because other nodes had taken it over.
 	lastLossTransfer time.Time
+	// spaceBeforeRepair belongs to recordSpaceBeforeRepair.
+	spaceBeforeRepair uint64
 }
 
 type workItem struct {
@@ -123,6 +125,9 @@ func (b *backlog) lockAndRefresh() {
 	b.view, b.queue = newView(table, members), nil
 	notify.Send(b.hasWork)
 	notify.Send(b.hasProgress)
+	if table.CountFormerHolders() == 0 {
+		b.spaceBeforeRepair = 0
+	}
 	b.trackStaleClients(previous)
 	if previous != nil {
 		b.recordRestarts(previous)

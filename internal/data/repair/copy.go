@@ -133,23 +133,6 @@ func (s *Service) raiseStamps(ctx context.Context, source copySource, entries []
 	return missing, err
 }
 
-// checkSpace leaves writes as much space as the reserve while this node only stands in for a replaced holder that may return.
-func (s *Service) checkSpace(partition id.Partition) error {
-	usage := s.config.Store.GetUsage()
-	if usage.Full {
-		return blockstore.ErrFull
-	}
-	if usage.AvailableBytes >= usage.ReserveBytes {
-		return nil
-	}
-	for _, other := range s.backlog.getView().listHolders(partition) {
-		if other.role == roleFormer && other.mayReturn() {
-			return fmt.Errorf("%w: the remaining space is kept for writes until node %s returns or is declared destroyed", blockstore.ErrFull, other.name)
-		}
-	}
-	return nil
-}
-
 func (s *Service) copyBlocks(
 	ctx context.Context, source copySource, hashes []block.Hash, stamps map[block.Hash]id.Generation,
 ) (copiedCount int, err error) {

@@ -17,7 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
-func TestRepairLeavesSpaceForWritesUntilTheMissingNodesAreDestroyed(t *testing.T) {
+func TestRepairLeavesSpaceForWritesAlsoAfterTheMissingNodesAreDestroyed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 256, DownTimeout: time.Second, ConfigureStore: func(_ id.Node, config *blockstore.Config) {
 			config.CapacityBytes = 16 << 20
@@ -41,7 +41,16 @@ func TestRepairLeavesSpaceForWritesUntilTheMissingNodesAreDestroyed(t *testing.T
 			f.Members.SetState(name, membership.Destroyed)
 		}
 		time.Sleep(time.Minute)
-		require.True(t, f.GetNode("n0").Store.GetUsage().Full)
+		for _, name := range remainingNames {
+			require.False(t, f.GetNode(name).Store.GetUsage().Full, name)
+		}
+		require.False(t, f.getStatus().Healthy)
+		require.Contains(t, f.getStatus().Warnings[0], "kept for writes; add nodes or disks")
+		f.putBlocks(1001, 20)
+
+		f.StartNode("n5", nil)
+		f.StartNode("n6", nil)
+		f.waitUntilConverged()
 	})
 }
 
