@@ -85,6 +85,25 @@ func (c *Collection[T]) DeleteListed(ctx context.Context, records []Record[T], o
 	return nil
 }
 
+// DeleteUnchanged is the step that deletes those records of a listing that were not written since.
+func (c *Collection[T]) DeleteUnchanged(records []Record[T]) Option {
+	return func(tx *Transaction) error {
+		for _, listed := range records {
+			if err := c.assumeRecord(tx, listed); err != nil {
+				return err
+			}
+			current, _, err := c.Read(tx, listed.Key)
+			if err == nil && current.Revision == listed.Revision {
+				err = c.Remove(tx, listed.Key)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
 // PutRecord is Write as an Option.
 func (c *Collection[T]) PutRecord(key string, value T) Option {
 	return func(tx *Transaction) error { return c.Write(tx, key, value) }

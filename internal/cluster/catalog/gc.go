@@ -86,6 +86,22 @@ func (c *Catalog) RaiseFloor(ctx context.Context, floor id.Generation, options .
 	return record.Value, err
 }
 
+// AnnounceSweep raises the result of GetGCRevision. A cycle calls it after it has read its roots, and before it deletes a block.
+func (c *Catalog) AnnounceSweep(ctx context.Context) error {
+	_, err := c.RaiseFloor(ctx, 0)
+	return err
+}
+
+// GetGCRevision returns the revision of the GC state. While that is unchanged, no cycle deletes a block of a root
+// that was listed after the call, even if the root is no longer retained.
+func (c *Catalog) GetGCRevision(ctx context.Context) (id.Revision, error) {
+	record, err := c.gcState.Get(ctx, gcStateKey)
+	if errors.Is(err, ErrNotFound) {
+		return 0, nil
+	}
+	return record.Revision, err
+}
+
 // WatchGCState calls observe with the GC state, at once and after changes. It returns
 // as Collection.Watch does.
 func (c *Catalog) WatchGCState(ctx context.Context, observe func(GCState)) error {

@@ -120,7 +120,10 @@ func (c *cycle) readRoots(ctx context.Context) error {
 	}
 	c.report.OldestBackupTime = findOldestBackupTime(roots.Pins)
 	c.inspectRoots(roots)
-	return err
+	if err != nil {
+		return err
+	}
+	return c.config.Catalog.AnnounceSweep(ctx)
 }
 
 // beginSessions fixes the placement table by which marks are sent and partitions are swept.

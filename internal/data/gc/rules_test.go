@@ -148,3 +148,15 @@ func collectUnderHold(t *testing.T) error {
 	require.Zero(t, f.countCopies(garbage))
 	return f.checkCopies(direct)
 }
+
+func TestCycleRaisesTheGCRevisionAfterItsFloor(t *testing.T) {
+	f := newFixture(t)
+	c := f.newCycle()
+	f.runSteps(c.raiseGeneration, c.raiseFloor)
+	before, err := f.Catalog.GetGCRevision(f.ctx)
+	require.NoError(t, err)
+	f.runSteps(c.readRoots)
+	after, err := f.Catalog.GetGCRevision(f.ctx)
+	require.NoError(t, err)
+	require.Greater(t, after, before)
+}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,8 @@ import (
 
 // handoffDelay lets puts to a spare accumulate, and a slow owner finish its own copy.
 const handoffDelay = 250 * time.Millisecond
+
+var errNoTable = errors.New("the block pool has no placement table yet")
 
 // backlog turns events into the set of partitions that this node must work on.
 // It is not stored: after a start, every partition is in it.
@@ -59,10 +62,14 @@ type workItem struct {
 	isRequested, hasNewLoss bool
 	// isAwaited is set by requestAll, and cleared by the end of a task that started later.
 	isAwaited, startedAfterAwait bool
-	cancel                       context.CancelFunc // Non-nil while a task runs.
-	notBefore                    time.Time
-	retryDelay                   time.Duration
-	failure                      error
+	// isUncompared is set by requestAll and requirePending, and cleared by the success of a task that started later.
+	isUncompared bool
+	cancel       context.CancelFunc // Non-nil while a task runs.
+	notBefore    time.Time
+	retryDelay   time.Duration
+	failure      error
+	// attemptTime is the end of the last task that was not postponed.
+	attemptTime time.Time
 	// failureDigest is that of the view of the failed task. In another view, its cause may have ended.
 	failureDigest uint64
 	// blockedIn is the view in which a handoff found an owner down.
@@ -216,7 +223,7 @@ func (b *backlog) requestAll() {
 	}
 	for partition := range id.Partition(b.view.table.GetPartitionCount()) {
 		item := b.requestWork(partition, false, 0)
-		item.isAwaited, item.startedAfterAwait = true, false
+		item.isAwaited, item.isUncompared, item.startedAfterAwait = true, true, false
 	}
 }
 
@@ -232,12 +239,38 @@ func (b *backlog) hasAwaitedWork() bool {
 	return false
 }
 
+// requirePending makes hasUncomparedPartition wait for the partitions that are pending.
+func (b *backlog) requirePending() error {
+	b.lockAndRefresh()
+	defer b.mutex.Unlock()
+	if b.view == nil {
+		return errNoTable
+	}
+	for _, item := range b.items {
+		item.isRequested, item.isUncompared, item.startedAfterAwait = true, true, false
+	}
+	return nil
+}
+
+func (b *backlog) hasUncomparedPartition() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, item := range b.items {
+		if item.isUncompared {
+			return true
+		}
+	}
+	return b.view == nil
+}
+
 // progress is the backlog at one instant.
 type progress struct {
 	ViewDigest        uint64
 	Pending, Degraded placement.SortedSet[id.Partition]
 	// Failure is the error of the last attempt on some pending partition.
 	Failure string
+	// LacksSpace means that Failure is a lack of space, and that no other node could take the copies.
+	LacksSpace bool `cbor:",omitempty"`
 	// HasUnnotified means that a restarted node may not know of copies that it lacks.
 	HasUnnotified bool `cbor:",omitempty"`
 	// IsRecountPending is the result of recountState.isPending.
@@ -283,7 +316,7 @@ func (b *backlog) getProgress() (current progress) {
 			current.Degraded = append(current.Degraded, partition)
 		}
 		if item.failure != nil && item.failureDigest == current.ViewDigest && current.Failure == "" {
-			current.Failure = item.failure.Error()
+			current.Failure, current.LacksSpace = item.failure.Error(), item.isDegraded && errors.Is(item.failure, blockstore.ErrFull)
 		}
 	}
 	return current

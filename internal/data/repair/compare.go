@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/store/blockstore"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 const (
@@ -33,17 +34,30 @@ func (s *Service) pullPartition(ctx context.Context, current task) error {
 	// order spreads a repair over both remaining owners.
 	owners := slices.Clone(current.holders[:placement.OwnerCount])
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
-	var failure, delegation error
+	var failure error
+	var outcome pullOutcome
 	for _, source := range slices.Concat(current.holders[placement.OwnerCount:], owners) {
 		if source.isUp && source.name != s.self {
-			if err := s.pullRange(ctx, current, source.name, current.view.getRange(current.partition), 1); errors.Is(err, errDelegated) {
-				delegation = err
-			} else {
-				failure = cmp.Or(failure, err)
-			}
+			failure = cmp.Or(failure, outcome.add(s.pullRange(ctx, current, source.name, current.view.getRange(current.partition), 1)))
 		}
 	}
-	return cmp.Or(failure, delegation)
+	return cmp.Or(failure, outcome.err)
+}
+
+// pullOutcome is the result of the steps of a pull that let it continue: errUnrecordedLoss, or else errDelegated, or nil.
+type pullOutcome struct{ err error }
+
+// add returns any other error.
+func (o *pullOutcome) add(err error) error {
+	switch {
+	case errors.Is(err, errUnrecordedLoss):
+		o.err = err
+	case errors.Is(err, errDelegated):
+		o.err = cmp.Or(o.err, err)
+	default:
+		return err
+	}
+	return nil
 }
 
 // pullRange visits each range once, so it ends under any rate of puts.
@@ -64,37 +78,57 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 	if err != nil {
 		return err
 	}
-	origin := copySource{node: source, version: version, partition: current.partition, flow: s.throttle.repairFlow, isBusy: response.IsBusy}
-	if current.mayHaveSingleCopy() {
-		origin.flow, origin.isBusy = s.throttle.urgentFlow, false
-	}
-	copied, err := s.copyOrDelegate(ctx, origin, response.Entries, current.mayDelegate)
-	if err != nil {
+	var outcome pullOutcome
+	if err := outcome.add(s.pullEntries(ctx, current, source, version, response.sourceState, response.Entries)); err != nil {
 		return err
 	}
-	var result error
-	if copied.isDelegated {
-		result = errDelegated
-	}
-	if (copied.unavailableCount > 0 || response.HasUnrecordedLoss) && slices.ContainsFunc(current.holders, holder.isUnreachableFormer) {
-		result = errUnrecordedLoss
-	}
 	for _, part := range response.Unlisted {
-		if getWidthBits(part.Range) <= bucketWidthBits { // Both nodes will scan it.
-			if err := s.throttle.waitForBytes(ctx, origin.flow, part.BlockCount*scannedEntryCost); err != nil {
-				return err
-			}
+		isComplete := false
+		if part.Range == current.view.getRange(current.partition) {
+			isComplete, err = s.catchUp(ctx, current, source, summaries[0].Count, part.BlockCount)
 		}
-		switch err := s.pullRange(ctx, current, source, part.Range, selectPartCount(part)); {
-		case errors.Is(err, errUnrecordedLoss):
-			result = err
-		case errors.Is(err, errDelegated):
-			result = cmp.Or(result, err)
-		case err != nil:
+		if !isComplete {
+			err = s.pullPart(ctx, current, source, part)
+		}
+		if err := outcome.add(err); err != nil {
 			return err
 		}
 	}
-	return result
+	return outcome.err
+}
+
+func (s *Service) pullPart(ctx context.Context, current task, source id.Node, part countedRange) error {
+	if getWidthBits(part.Range) <= bucketWidthBits { // Both nodes will scan it.
+		if err := s.throttle.waitForBytes(ctx, s.selectFlow(current), part.BlockCount*scannedEntryCost); err != nil {
+			return err
+		}
+	}
+	return s.pullRange(ctx, current, source, part.Range, selectPartCount(part))
+}
+
+func (s *Service) selectFlow(current task) *scheduling.Flow {
+	if current.mayHaveSingleCopy() {
+		return s.throttle.urgentFlow
+	}
+	return s.throttle.repairFlow
+}
+
+// pullEntries copies the entries that source has listed under the table version.
+func (s *Service) pullEntries(ctx context.Context, current task, source id.Node, version id.TableVersion, state sourceState, entries []stampedHash) error {
+	origin := copySource{node: source, version: version, partition: current.partition, flow: s.selectFlow(current), isBusy: state.IsBusy && !current.mayHaveSingleCopy()}
+	switch copied, err := s.copyOrDelegate(ctx, origin, entries, current.mayDelegate); {
+	case err != nil:
+		return err
+	case (copied.unavailableCount > 0 || state.HasUnrecordedLoss) && slices.ContainsFunc(current.holders, holder.isUnreachableFormer):
+		return errUnrecordedLoss
+	case copied.isDelegated:
+		return errDelegated
+	}
+	return nil
+}
+
+func (s *Service) getSourceState() sourceState {
+	return sourceState{IsBusy: !s.config.Scheduler.IsIdle(), HasUnrecordedLoss: s.diskLosses.hasUnrecordedLoss()}
 }
 
 // getWidthBits returns the base-2 logarithm of the width of an aligned range.
@@ -182,6 +216,6 @@ func (s *Service) handleCompare(ctx context.Context, from id.Node, request compa
 			return response, err
 		}
 	}
-	response.IsBusy, response.HasUnrecordedLoss = !s.config.Scheduler.IsIdle(), s.diskLosses.hasUnrecordedLoss()
+	response.sourceState = s.getSourceState()
 	return response, s.requireTable(ctx, from, request.Version)
 }

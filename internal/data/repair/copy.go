@@ -35,6 +35,17 @@ type copySource struct {
 	flow      *scheduling.Flow
 	// isBusy limits an idle node to the rate of a busy one, to protect the foreground requests of the source.
 	isBusy bool
+	// isFill makes the rate apply to each source, instead of to their sum. copyBatch sets it.
+	isFill bool
+}
+
+// detectFill reports whether most blocks of this node came from its repairs, as after a join or a start with empty disks.
+// All other nodes then send to this one, whereas they share the copies of a lost node.
+func (s *Service) detectFill() bool {
+	stored, err := s.config.Store.Summarize(blockstore.AllHashes)
+	isFilling := err == nil && 2*s.copiedBlockCount.Load() >= stored.Count
+	s.isFilling.Store(isFilling)
+	return isFilling
 }
 
 // copyEntries durably gives this node each entry, with at least its stamp. It
@@ -51,7 +62,10 @@ func (s *Service) copyEntries(ctx context.Context, source copySource, entries []
 }
 
 func (s *Service) copyBatch(ctx context.Context, source copySource, entries []stampedHash) (unavailableCount int, err error) {
-	if err := s.throttle.waitForBytes(ctx, source.flow, uint64(len(entries))*lookupCost); err != nil {
+	source.isFill = s.detectFill()
+	lookups := source
+	lookups.isBusy = false // Only this node makes them.
+	if err := s.throttle.waitForCopy(ctx, lookups, uint64(len(entries))*lookupCost); err != nil {
 		return 0, err
 	}
 	// A source whose disk has stalled must not keep the lock from the holders that work.

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // stalledStore answers no get before resume is closed.
@@ -54,5 +57,34 @@ func TestStalledSourceDoesNotKeepTheCopyLock(t *testing.T) {
 		startOffer()
 		require.True(t, service.copyLocks[0].TryAcquire(1))
 		service.copyLocks[0].Release(1)
+	})
+}
+
+func TestRepairRateAppliesToEachSourceOnlyWhileANodeIsFilled(t *testing.T) {
+	const bytesPerSecond, sourceCount = 1 << 20, 4
+	for isFill, expected := range map[bool]time.Duration{true: 10 * time.Second, false: sourceCount * 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) { // The time is virtual.
+			limits, startTime := newThrottle(bytesPerSecond, scheduling.NewScheduler(nil)), time.Now()
+			require.NoError(t, runConcurrently(t.Context(), sourceCount, sourceCount, func(ctx context.Context, index int) error {
+				source := copySource{node: id.Node(fmt.Sprint("n", index)), flow: limits.repairFlow, isBusy: true, isFill: isFill}
+				return limits.waitForCopy(ctx, source, 10*bytesPerSecond)
+			}))
+			require.InDelta(t, expected.Seconds(), time.Since(startTime).Seconds(), 1)
+		})
+	}
+}
+
+func TestOnlyANodeWithEmptyDisksCountsAsFilling(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 6, DownTimeout: time.Second})
+		f.putBlocks(1, 600)
+		f.killNode("n5")
+		f.waitUntilConverged()
+		require.NotZero(t, f.getService("n0").copiedBlockCount.Load())
+		require.False(t, f.getService("n0").isFilling.Load())
+		f.wipeNodes("n0")
+		f.waitUntilConverged()
+		require.True(t, f.getService("n0").isFilling.Load())
 	})
 }

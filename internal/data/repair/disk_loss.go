@@ -1,39 +1,85 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
 const (
+	// diskLossKey has the nodes with certain losses and, below cluster version 3, the suspects.
 	diskLossKey = "unresolved"
-	// resolverKey selects the node that resolves disk losses.
-	resolverKey = 0x6c6f7373
-	// resolveDelayPerNode times the node count is the time between the resolver's status queries.
-	resolveDelayPerNode = 100 * time.Millisecond
-	// partialWalkInterval separates the walks that find blocks unavailable while former holders are down.
-	partialWalkInterval = time.Minute
+	// suspectedLossKey has those suspects.
+	suspectedLossKey = "suspected"
+	// From cluster version 3, each suspect has its own empty record. So the nodes do not
+	// conflict after a power loss, and a crash during a check does not discard its result.
+	suspectKeyPrefix = "suspects/"
+	// suspectsPerTransaction keeps a transaction below the catalog's limit.
+	suspectsPerTransaction = 500
 )
 
-// diskLosses is the set, kept in the catalog, of the nodes that lost a disk or a copy, crashed, or were
-// destroyed with possibly the last one, since the pool was last repaired. Three of them may have
-// had all copies of a block, which no comparison can show.
+// lossCause is why a node enters the set of unresolved losses. A node without a certain loss is a suspect.
+type lossCause uint8
+
+const (
+	lossCertain lossCause = iota
+	lossByCrash
+	lossByRestore
+)
+
+type lossRecord = catalog.Record[[]id.Node]
+
+// lossSet is the nodes that lost a disk or a copy, crashed, or were destroyed with possibly the last one, since the pool
+// was last repaired. Three of them may have had all copies of a block, which no comparison can show. It is immutable.
+type lossSet struct {
+	// nodes is sorted, and certain has those that are no suspects.
+	nodes, certain []id.Node
+	// revision rises with each loss and each resolution. listRevision is that of diskLossKey.
+	revision, listRevision id.Revision
+	suspectRecords         []lossRecord
+}
+
+func buildLossSet(records iter.Seq[lossRecord]) (set lossSet) {
+	var listedSuspects []id.Node
+	for record := range records {
+		set.revision = max(set.revision, record.Revision)
+		switch name, isSuspect := strings.CutPrefix(record.Key, suspectKeyPrefix); {
+		case isSuspect:
+			set.nodes, set.suspectRecords = append(set.nodes, id.Node(name)), append(set.suspectRecords, record)
+		case record.Key == diskLossKey:
+			set.certain, set.listRevision = slices.Clone(record.Value), record.Revision
+		case record.Key == suspectedLossKey:
+			listedSuspects = record.Value
+		}
+	}
+	set.nodes = mergeNodes(set.nodes, set.certain)
+	set.certain = slices.DeleteFunc(set.certain, func(name id.Node) bool { return slices.Contains(listedSuspects, name) })
+	return set
+}
+
+func mergeNodes(a, b []id.Node) []id.Node {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// diskLosses keeps the lossSet in the catalog.
 type diskLosses struct {
 	self    id.Node
 	catalog *catalog.Catalog
+	members membership.View
 	records *catalog.Collection[[]id.Node]
 	store   *blockstore.Store
 	// hasNewRecord and mayRelease wake resolveDiskLosses and publishReleases.
@@ -43,33 +89,34 @@ type diskLosses struct {
 	isStartChecked atomic.Bool
 	// recordedLossCount is the last result of store.CountLosses that the catalog reflects.
 	recordedLossCount atomic.Uint64
-	// certainLosses is the last observed result of listCertainLosses.
-	certainLosses atomic.Pointer[[]id.Node]
 	// hadCurrentSerial means that the store started with the serial in the catalog, or a later one.
 	hadCurrentSerial atomic.Bool
 
-	mutex  sync.Mutex
-	record catalog.Record[[]id.Node]
+	mutex sync.Mutex
+	set   lossSet
 }
 
-func newDiskLosses(self id.Node, metadata *catalog.Catalog, store *blockstore.Store, mayRelease chan struct{}) *diskLosses {
+func newDiskLosses(config Config, mayRelease chan struct{}) *diskLosses {
 	return &diskLosses{
-		self: self, catalog: metadata, records: catalog.NewCollection[[]id.Node](metadata, "disk-losses"),
-		store: store, hasNewRecord: make(chan struct{}, 1), mayRelease: mayRelease,
+		self: config.Endpoint.GetSelf(), catalog: config.Catalog, members: config.Members, store: config.Store,
+		records: catalog.NewCollection[[]id.Node](config.Catalog, "disk-losses"), hasNewRecord: make(chan struct{}, 1), mayRelease: mayRelease,
 	}
 }
 
-func (d *diskLosses) getRecord() catalog.Record[[]id.Node] {
+// getSet may lag behind the catalog, but has this node's own records. Only its nodes and certain are reliable.
+func (d *diskLosses) getSet() lossSet {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.record
+	return d.set
 }
 
-func (d *diskLosses) storeIfNewer(record catalog.Record[[]id.Node]) {
+// updateSet applies update unless the set is newer than revision.
+func (d *diskLosses) updateSet(revision id.Revision, update func(*lossSet)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if record.Revision > d.record.Revision {
-		d.record = record
+	if revision >= d.set.revision {
+		update(&d.set)
+		d.set.revision = revision
 		notify.Send(d.hasNewRecord)
 		notify.Send(d.mayRelease)
 	}
@@ -80,22 +127,22 @@ func (d *diskLosses) hasUnrecordedLoss() bool {
 	return !d.isStartChecked.Load() || d.store.CountLosses() > d.recordedLossCount.Load()
 }
 
-// fetchNodes is a linearizable read of the set, which first records any local loss.
-func (d *diskLosses) fetchNodes(ctx context.Context) (_ []id.Node, err error) {
+// fetchSet is a linearizable read, which first records any local loss.
+func (d *diskLosses) fetchSet(ctx context.Context) (_ lossSet, err error) {
 	for err == nil && !d.isStartChecked.Load() {
 		err = retry.Sleep(ctx, backlogPollInterval)
 	}
 	if err == nil && d.hasUnrecordedLoss() {
-		err = d.recordNodes(ctx, d.self)
+		err = d.addNodes(ctx, lossCertain, d.self)
 	}
 	if err != nil {
-		return nil, err
+		return lossSet{}, err
 	}
-	record, err := d.records.Get(ctx, diskLossKey)
-	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-		return nil, fmt.Errorf("read the nodes with lost copies: %w", err)
+	records, err := d.records.List(ctx, "")
+	if err != nil {
+		return lossSet{}, fmt.Errorf("read the nodes with lost copies: %w", err)
 	}
-	return record.Value, nil
+	return buildLossSet(slices.Values(records)), nil
 }
 
 // listNodes reads the three stages of a local loss in their order, so it misses none.
@@ -103,136 +150,77 @@ func (d *diskLosses) listNodes() (names []id.Node) {
 	if d.hasUnrecordedLoss() {
 		names = append(names, d.self)
 	}
-	return append(names, d.getRecord().Value...)
+	return append(names, d.getSet().nodes...)
 }
 
 // ListCertainLosses returns the nodes that have recorded more than a crash or a catalog restore since the pool was last repaired.
 // The caller must not modify the result.
-func (s *Service) ListCertainLosses() []id.Node {
-	return *cmp.Or(s.diskLosses.certainLosses.Load(), new([]id.Node))
-}
+func (s *Service) ListCertainLosses() []id.Node { return s.diskLosses.getSet().certain }
 
-func (d *diskLosses) watchRecord(ctx context.Context) error {
-	return d.records.Watch(ctx, "", func(records map[string]catalog.Record[[]id.Node]) {
-		d.certainLosses.Store(new(listCertainLosses(records[diskLossKey].Value, records[suspectedLossKey].Value)))
-		d.storeIfNewer(records[diskLossKey])
+func (d *diskLosses) watchRecords(ctx context.Context) error {
+	return d.records.Watch(ctx, "", func(records map[string]lossRecord) {
+		observed := buildLossSet(maps.Values(records))
+		d.updateSet(observed.revision, func(set *lossSet) { *set = observed })
 		d.isLoaded.Store(true)
 	})
 }
 
-// recordNodes writes an unchanged set too, so that a resolution in progress fails.
-func (d *diskLosses) recordNodes(ctx context.Context, names ...id.Node) error {
-	return d.addNodes(ctx, false, names...)
-}
-
-func (d *diskLosses) addNodes(ctx context.Context, isSuspicion bool, names ...id.Node) error {
-	var merged []id.Node
-	revision, err := d.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
-		current, _, err := d.records.Read(tx, diskLossKey)
-		if err != nil {
-			return err
+// addNodes writes the record of a node that is in the set already too, so that a resolution in progress keeps it.
+func (d *diskLosses) addNodes(ctx context.Context, cause lossCause, names ...id.Node) error {
+	var steps []catalog.Option
+	if cause != lossByCrash {
+		steps = append(steps, openBaselines(d.catalog).DeleteRecord(baselineKey))
+	}
+	if cause == lossCertain || d.members.GetSnapshot().GetClusterVersion() < version.Cluster3 {
+		steps = append(steps, func(tx *catalog.Transaction) error { return d.extendList(tx, names, cause != lossCertain) })
+	} else {
+		for _, name := range names {
+			steps = append(steps, d.records.PutRecord(suspectKeyPrefix+string(name), []id.Node{}))
 		}
-		merged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Value, names))))
-		return errors.Join(d.updateSuspects(tx, current.Value, names, isSuspicion), d.records.Write(tx, diskLossKey, merged))
-	})
+	}
+	revision, err := d.catalog.Transact(ctx, steps...)
 	if err != nil {
 		return fmt.Errorf("record the lost copies of nodes %v: %w", names, err)
 	}
-	d.storeIfNewer(catalog.Record[[]id.Node]{Value: merged, Revision: revision})
+	d.updateSet(revision, func(set *lossSet) { set.nodes = mergeNodes(set.nodes, names) })
 	return nil
 }
 
-// clearRecord empties the set unless it was written after revision.
-func (d *diskLosses) clearRecord(ctx context.Context, revision id.Revision) error {
-	_, err := d.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
-		current, _, err := d.records.Read(tx, diskLossKey)
-		if err != nil || current.Revision != revision {
-			return err
-		}
-		return d.records.Write(tx, diskLossKey, []id.Node{})
+// extendList adds names to diskLossKey.
+func (d *diskLosses) extendList(tx *catalog.Transaction, names []id.Node, areSuspects bool) error {
+	listed, _, listedErr := d.records.Read(tx, diskLossKey)
+	suspected, _, suspectedErr := d.records.Read(tx, suspectedLossKey)
+	if err := errors.Join(listedErr, suspectedErr); err != nil {
+		return err
+	}
+	suspects := slices.DeleteFunc(suspected.Value, func(name id.Node) bool {
+		return !slices.Contains(listed.Value, name) || !areSuspects && slices.Contains(names, name)
 	})
-	return err
+	for _, name := range names {
+		if areSuspects && !slices.Contains(listed.Value, name) {
+			suspects = append(suspects, name)
+		}
+	}
+	return errors.Join(d.records.Write(tx, suspectedLossKey, suspects), d.records.Write(tx, diskLossKey, mergeNodes(listed.Value, names)))
 }
 
-// resolveDiskLosses polls only on the selected node, and only while the set has a node or a walk is postponed.
-func (s *Service) resolveDiskLosses(ctx context.Context) error {
-	for ctx.Err() == nil {
-		membersChanged := s.config.Members.Changed()
-		members, record := s.config.Members.GetSnapshot(), s.diskLosses.getRecord()
-		if (len(record.Value) > 0 || s.getDamage().needsAnotherWalk()) && members.SelectOwner(resolverKey) == s.self {
-			if err := s.resolveIfRepaired(ctx, record); err != nil && ctx.Err() == nil {
-				s.config.Logger.Warn("the check for lost blocks failed and will be retried", "error", err)
+// clearSet removes the records of resolved, a result of fetchSet, that were not written since.
+func (d *diskLosses) clearSet(ctx context.Context, resolved lossSet) error {
+	for remaining := resolved.suspectRecords; ; {
+		batch := remaining[:min(len(remaining), suspectsPerTransaction)]
+		remaining = remaining[len(batch):]
+		clearList := func(tx *catalog.Transaction) error { // It writes in any case, which raises the revision of the set.
+			listed, _, err := d.records.Read(tx, diskLossKey)
+			if err != nil {
+				return err
 			}
-			_ = retry.Sleep(ctx, time.Duration(len(members.ListNodes()))*resolveDelayPerNode) // The loop checks ctx.
-			continue
+			if listed.Revision == resolved.listRevision {
+				listed.Value = []id.Node{}
+			}
+			return d.records.Write(tx, diskLossKey, listed.Value)
 		}
-		select {
-		case <-membersChanged:
-		case <-s.diskLosses.hasNewRecord:
-		case <-ctx.Done():
-		}
-	}
-	return nil
-}
-
-func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[]id.Node]) error {
-	if len(record.Value) == 0 {
-		return s.repeatPostponedWalk(ctx)
-	}
-	status := s.GetClusterStatus(ctx)
-	if !status.areTargetsRepaired || slices.ContainsFunc(status.diskLosses, func(name id.Node) bool { return !slices.Contains(record.Value, name) }) {
-		return nil
-	}
-	if !status.isRepaired && (time.Now().Before(s.nextPartialWalk) || !s.backlog.getView().isReleaseBlockedBy(record.Value)) {
-		return nil
-	}
-	if time.Now().Before(s.nextPartialWalk) && (len(s.ListAwaitedNodes()) > 0 || status.hasUnreadableDisk && s.getDamage().Unknown.Count > 0) {
-		return nil
-	}
-	if status.isRepaired && len(record.Value) >= placement.OwnerCount {
-		if isOnlySuspected, err := s.diskLosses.isOnlySuspected(ctx, record.Value); err != nil {
-			return err
-		} else if isOnlySuspected {
-			return s.checkSuspectedLosses(ctx, record)
-		}
-	}
-	if !status.isRepaired || len(record.Value) >= placement.OwnerCount {
-		report, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true})
-		// A walk ends at a lost index page, so a holder that is down may have the last copy of a block that it did not reach.
-		keepsDownHolders := !status.isRepaired && len(report.Problems) > 0
-		if keepsDownHolders || report.UnavailableBlockCount > 0 {
-			s.nextPartialWalk = time.Now().Add(partialWalkInterval)
-		}
-		if err != nil || keepsDownHolders {
+		if _, err := d.catalog.Transact(ctx, clearList, d.records.DeleteUnchanged(batch)); err != nil || len(remaining) == 0 {
 			return err
 		}
-		s.config.Logger.Warn("checked all retained blocks after the loss of several disks",
-			"nodes", record.Value, "lost_block_count", report.LostBlockCount, "problems", report.Problems)
 	}
-	return s.diskLosses.clearRecord(ctx, record.Revision)
-}
-
-// checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.
-func (s *Service) checkRetainedBlocks(ctx context.Context, options walkOptions) (ScrubReport, error) {
-	var publishErr error
-	if publish := s.config.PublishDirectWrites; publish != nil {
-		publishErr = publish(ctx) // A lost index page fails it, and only the walk can report that.
-	}
-	previousDamage := s.damage.Load()
-	report, err := s.finishScrub(ctx, s.newClusterScrub(options))
-	if err != nil {
-		return ScrubReport{}, err
-	}
-	if report.isInconclusive() {
-		return report, fmt.Errorf("the walk of all roots is incomplete: %s", report.Problems[0])
-	}
-	for s.damage.Load() == previousDamage { // Until watchDamage has the result.
-		if err := retry.Sleep(ctx, backlogPollInterval); err != nil {
-			return ScrubReport{}, err
-		}
-	}
-	if publishErr != nil && report.LostBlockCount == 0 {
-		return report, fmt.Errorf("publish direct writes: %w", publishErr)
-	}
-	return report, nil
 }

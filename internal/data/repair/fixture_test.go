@@ -58,7 +58,7 @@ func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 			Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
 			Store: node.Store, Server: node.Server, Client: node.Client, Index: timeindex.NewStore(timeindex.Config{}),
 			ScrubInterval: f.scrubInterval, OpenReader: func([]id.Move) pool.Reader { return f.openSource() }, ListAbsentAtSources: f.listAbsentAtSource,
-			PublishDirectWrites: f.publishDirectWrites, Scheduler: scheduling.NewScheduler(nil),
+			BaselineBlockCount: 1, PublishDirectWrites: f.publishDirectWrites, Scheduler: scheduling.NewScheduler(nil),
 		})
 		f.services.Store(node.Name, service)
 		node.ObserveLosses(service.ReportLoss)

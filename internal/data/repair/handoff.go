@@ -38,7 +38,7 @@ func (s *Service) handOffPartition(ctx context.Context, current task) error {
 			Version: latest.table.Version, Partition: current.partition,
 			IsDegraded: current.isDegraded, IsBusy: !s.config.Scheduler.IsIdle(), MayDelegate: current.mayDelegate,
 		}
-		err := s.config.Store.Scan(remaining, func(entry blockstore.Entry) error {
+		err := s.scanUnlessEmpty(current, remaining, func(entry blockstore.Entry) error {
 			if len(offer.Entries) == entriesPerCopy {
 				remaining.First = blockstore.GetPrefix(entry.Hash)
 				return errBatchFull
@@ -65,6 +65,14 @@ func (s *Service) handOffPartition(ctx context.Context, current task) error {
 		}
 	}
 	return result
+}
+
+// scanUnlessEmpty spares the index the scans of all other nodes' partitions after a start.
+func (s *Service) scanUnlessEmpty(current task, remaining blockstore.HashRange, visit func(blockstore.Entry) error) error {
+	if summary, err := s.config.Store.Summarize(current.view.getRange(current.partition)); err != nil || summary.Count == 0 {
+		return err
+	}
+	return s.config.Store.Scan(remaining, visit)
 }
 
 // sendOffer returns nil if all owners have the entries, and errDelegated if the others have delegated them.

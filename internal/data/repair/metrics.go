@@ -18,6 +18,7 @@ func (s *Service) registerMetrics() {
 	addCounter("varve_repair_copied_blocks_total", "Blocks copied to this node.", &s.copiedBlockCount)
 	addCounter("varve_repair_copied_bytes_total", "Encoded bytes copied to this node.", &s.copiedBytes)
 	addCounter("varve_repair_dropped_blocks_total", "Copies dropped after their handoff.", &s.droppedBlockCount)
+	addCounter("varve_repair_checked_copies_total", "Hashes that walks have looked up on this node.", &s.lookupCount)
 	addGauge("varve_repair_pending_partitions", "Partitions that this node must compare or hand off.",
 		func() int { return len(s.backlog.getProgress().Pending) })
 	addGauge("varve_repair_degraded_partitions", "Pending partitions in which a block may have fewer than three copies.",

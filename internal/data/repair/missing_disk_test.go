@@ -63,7 +63,7 @@ func TestScrubReportsABlockOfAMissingDiskAsUnavailable(t *testing.T) {
 func TestCheckAfterThreeLossesWaitsForAMissingDisk(t *testing.T) {
 	t.Parallel()
 	checkMissingDisk(t, func(f *fixture, holders []id.Node) {
-		require.NoError(f.t, f.getService("n0").diskLosses.recordNodes(f.ctx, holders[:3]...))
+		require.NoError(f.t, f.getService("n0").diskLosses.addNodes(f.ctx, lossCertain, holders[:3]...))
 	})
 }
 
@@ -71,7 +71,7 @@ func TestCheckAfterThreeCrashesWaitsForAMissingDisk(t *testing.T) {
 	t.Parallel()
 	checkMissingDisk(t, func(f *fixture, holders []id.Node) {
 		for _, name := range holders[:3] {
-			require.NoError(f.t, f.getService(name).diskLosses.recordSuspicion(f.ctx))
+			require.NoError(f.t, f.getService(name).diskLosses.addNodes(f.ctx, lossByCrash, name))
 		}
 	})
 }

@@ -54,6 +54,11 @@ type compareRequest struct {
 type compareResponse struct {
 	Entries  []stampedHash
 	Unlisted []countedRange
+	sourceState
+}
+
+// sourceState accompanies the entries that a holder lists.
+type sourceState struct {
 	// IsBusy means that the responder serves foreground requests.
 	IsBusy bool
 	// HasUnrecordedLoss means that the node may have lost a copy of which the catalog does not know.

@@ -86,7 +86,7 @@ func (s *Service) driveRecount(ctx context.Context) error {
 				s.config.Logger.Warn("the recount of copies failed and will be retried", "error", err)
 			}
 		}
-		if err := retry.Sleep(ctx, time.Duration(members.CountNodes())*resolveDelayPerNode); err != nil {
+		if err := retry.Sleep(ctx, time.Duration(members.CountNodes())*maxResolveBackoff*resolveDelayPerNode); err != nil {
 			return err
 		}
 	}

@@ -51,10 +51,11 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 	}
 	hasSkippedData := s.config.Server.HasUnreadableDisk() // Its return is a loss, so this is read first.
 	// This follows the transfers, so it has every loss that they have met.
-	losses, err := s.diskLosses.fetchNodes(ctx)
+	set, err := s.diskLosses.fetchSet(ctx)
 	if err != nil {
 		return placement.Release{}, err
 	}
+	losses := set.nodes
 	mayReleaseSelf, err := s.mayReleaseSelf(ctx, losses, hasSkippedData)
 	if err != nil {
 		return placement.Release{}, err
@@ -73,7 +74,7 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 		}
 	}
 	if len(destroyed) > 0 {
-		err = s.diskLosses.recordNodes(ctx, destroyed...)
+		err = s.diskLosses.addNodes(ctx, lossCertain, destroyed...)
 	}
 	return release, err
 }

@@ -245,7 +245,7 @@ func TestPartitionsWithFewestCopiesStartFirst(t *testing.T) {
 	f.killNode("n3")
 	f.killNode("n4")
 	startedCount := 0
-	work.startTasks(f.ctx, func(_ context.Context, started task) {
+	work.startTasks(f.ctx, maxRunningTasks, func(_ context.Context, started task) {
 		require.Subset(t, started.view.table.ListHolders(started.partition)[:3], []id.Node{"n0", "n3", "n4"})
 		require.True(t, started.mayHaveSingleCopy())
 		startedCount++

@@ -24,7 +24,7 @@ func (s *Service) recordCatalogRestore(ctx context.Context) error {
 	if recorded.Value == restore.Time {
 		return nil
 	}
-	if err := s.diskLosses.recordSuspicion(ctx); err != nil {
+	if err := s.diskLosses.addNodes(ctx, lossByRestore, s.self); err != nil {
 		return err
 	}
 	_, err = s.config.Catalog.Transact(ctx, records.PutRecord(string(s.self), restore.Time))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +22,10 @@ import (
 
 const (
 	// A check grows with the cluster, so that each holder makes only a few hundred lookups at a time.
-	checkedHashesPerNode = 64
-	maxHashesPerCheck    = 16384
+	checkedHashesPerNode = 512
+	maxHashesPerCheck    = 1 << 16
+	// A lookup reads a page of an index that is rarely cached.
+	lookupConcurrency, minLookupsPerWorker = 8, 32
 	// maxVisitedHashes bounds the set that suppresses repeated checks.
 	maxVisitedHashes = 1 << 19
 	hashesPerRepair  = 512
@@ -52,10 +55,14 @@ type rootChecker struct {
 	unreachableHolders sync.Map
 }
 
-func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []id.Move, options walkOptions) rootScrubResult {
+func (s *Service) checkRoots(ctx context.Context, base block.Hash, roots []block.Hash, imports []id.Move, options walkOptions) rootScrubResult {
 	c := &rootChecker{Service: s, imports: imports, options: options, visited: map[block.Hash]struct{}{}}
-	hashesPerCheck := min(checkedHashesPerNode*len(s.config.Tables.GetTable().GetNodes()), maxHashesPerCheck)
+	table := s.config.Tables.GetTable()
+	hashesPerCheck := min(checkedHashesPerNode*len(table.GetNodes()), maxHashesPerCheck)
 	visitHash := func(hash block.Hash) {
+		if _, isSelected := slices.BinarySearch(options.Partitions, table.GetPartition(hash)); !isSelected && len(options.Partitions) > 0 {
+			return
+		}
 		if _, isVisited := c.visited[hash]; isVisited {
 			return
 		}
@@ -70,9 +77,10 @@ func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []
 	var err error
 	walker := c.config.Index.WithGetOptions(pool.GetOptions{IsBackground: true}).NewWalker(c, visitHash, visitHash)
 	for _, root := range roots {
-		if err = walker.Walk(ctx, root); err != nil {
+		if err = walker.WalkSince(ctx, base, root); err != nil {
 			break
 		}
+		base = block.Hash{} // The walker remembers the previous root.
 	}
 	if unreadable, isUnreadable := errors.AsType[*unreadablePageError](err); isUnreadable {
 		visitHash(unreadable.hash) // The walk may read a page before it visits it.
@@ -91,13 +99,20 @@ func (c *rootChecker) checkBatch(ctx context.Context) {
 	hashes := c.unchecked
 	c.unchecked, c.result.CheckedCount = nil, c.result.CheckedCount+uint64(len(hashes))
 	var copyCounts map[block.Hash]int
-	if retry.UntilSuccess(ctx, func() (err error) {
-		copyCounts, err = c.countCopies(ctx, hashes)
-		return err
-	}) != nil {
-		return // ctx has ended.
+	ownerCount := placement.OwnerCount
+	if c.options.TrustsRepair {
+		ownerCount = 1
 	}
-	hashes = slices.DeleteFunc(hashes, func(hash block.Hash) bool { return copyCounts[hash] >= placement.OwnerCount })
+	// The owners normally suffice, so only the remaining blocks are looked up on all holders.
+	for _, holderCount := range []int{ownerCount, math.MaxInt} {
+		if retry.UntilSuccess(ctx, func() (err error) {
+			copyCounts, err = c.countCopies(ctx, hashes, holderCount)
+			return err
+		}) != nil {
+			return // ctx has ended.
+		}
+		hashes = slices.DeleteFunc(hashes, func(hash block.Hash) bool { return copyCounts[hash] >= min(holderCount, placement.OwnerCount) })
+	}
 	for batch := range slices.Chunk(hashes, hashesPerRepair) {
 		if err := c.repairBlocks(ctx, batch, copyCounts); err != nil {
 			c.result.Failure = "blocks with fewer than three copies were not repaired: " + err.Error()
@@ -105,12 +120,13 @@ func (c *rootChecker) checkBatch(ctx context.Context) {
 	}
 }
 
-// countCopies asks the holders that are up. A handoff can make a count too low,
+// countCopies asks those of the first holderCount holders that are up. A handoff can make a count too low,
 // which costs only a needless put.
-func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash) (map[block.Hash]int, error) {
+func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash, holderCount int) (map[block.Hash]int, error) {
 	current, hashesByHolder := c.backlog.getView(), map[id.Node][]block.Hash{}
 	for _, hash := range hashes {
-		for _, index := range current.table.GetHolders(current.table.GetPartition(hash)) {
+		holders := current.table.GetHolders(current.table.GetPartition(hash))
+		for _, index := range holders[:min(len(holders), holderCount)] {
 			if node := current.nodes[index]; node.isUp && !c.isUnreachable(node) {
 				hashesByHolder[node.name] = append(hashesByHolder[node.name], hash)
 			}
@@ -148,11 +164,17 @@ func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Ha
 	if err := s.throttle.waitForBytes(ctx, s.throttle.scrubFlow, uint64(len(hashes))*scrubLookupCost); err != nil {
 		return nil, err
 	}
-	// A store that is unavailable has no copy that counts. Only a get can prove a loss.
-	return slices.DeleteFunc(hashes, func(hash block.Hash) bool {
-		_, err := s.config.Store.GetEntry(hash)
-		return err != nil || s.config.Store.IsUnreadable(hash)
-	}), nil
+	s.lookupCount.Add(uint64(len(hashes)))
+	batches := slices.Collect(slices.Chunk(hashes, max(len(hashes)/lookupConcurrency, minLookupsPerWorker)))
+	err := runConcurrently(ctx, len(batches), lookupConcurrency, func(_ context.Context, index int) error {
+		// A store that is unavailable has no copy that counts. Only a get can prove a loss.
+		batches[index] = slices.DeleteFunc(batches[index], func(hash block.Hash) bool {
+			_, err := s.config.Store.GetEntry(hash)
+			return err != nil || s.config.Store.IsUnreadable(hash)
+		})
+		return nil
+	})
+	return slices.Concat(batches...), err
 }
 
 // repairBlocks puts the readable blocks again, and classifies the others.
@@ -219,7 +241,7 @@ func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, del
 	}
 	err := c.config.Client.Locate(ctx, hash, readAttemptTimeout, func(content []byte) { deliver(0, content) })
 	if unknown, isUnknown := errors.AsType[*pool.UnknownError](err); isUnknown && len(unknown.SilentHolders) > 0 {
-		_, _ = c.countCopies(ctx, []block.Hash{hash}) // It updates unreachableHolders.
+		_, _ = c.countCopies(ctx, []block.Hash{hash}, math.MaxInt) // It updates unreachableHolders.
 		isUnlisted := func(name id.Node) bool { return findHolder(holders, name).role == roleNone }
 		if !slices.ContainsFunc(unknown.SilentHolders, isUnlisted) && !slices.ContainsFunc(holders, c.isUnreachable) {
 			return err

@@ -11,12 +11,17 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
 const (
 	maxRunningTasks = 8
-	minRetryDelay   = 50 * time.Millisecond
-	maxRetryDelay   = 5 * time.Second
+	// maxFillTasks sources at the default rate fill a link of 10 Gb/s.
+	maxFillTasks  = 32
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+	// An owner that still lacks space repeats a comparison only after fullRetryInterval, to find space on the spares.
+	fullRetryInterval = time.Minute
 	// A stale queue above maxShortQueueLength is sorted at most once per minSortInterval, because each partition can make it stale again.
 	maxShortQueueLength = 256
 	minSortInterval     = 250 * time.Millisecond
@@ -34,6 +39,8 @@ type task struct {
 	keepsCopies bool
 	// mayDelegate means that the pool's health depends on the task, so it must not wait until a full owner has space.
 	mayDelegate bool
+	// awaitsSpace means that a recent task has ended for lack of space, and that no event has followed.
+	awaitsSpace bool
 }
 
 // mayHaveSingleCopy reports whether the partition is degraded with two owners or former holders down.
@@ -46,7 +53,11 @@ func (s *Service) runTasks(ctx context.Context) error {
 	defer running.Wait()
 	for ctx.Err() == nil {
 		membersChanged, tableChanged := s.config.Members.Changed(), s.config.Tables.Changed()
-		deadline := s.backlog.startTasks(ctx, func(ctx context.Context, started task) {
+		taskLimit := maxRunningTasks
+		if s.isFilling.Load() {
+			taskLimit = maxFillTasks
+		}
+		deadline := s.backlog.startTasks(ctx, taskLimit, func(ctx context.Context, started task) {
 			running.Go(func() { s.runTask(ctx, started) })
 		})
 		var timeout <-chan time.Time
@@ -68,6 +79,10 @@ func (s *Service) runTask(ctx context.Context, current task) {
 	run := s.handOffPartition
 	if findHolder(current.holders, s.self).role == roleOwner {
 		run = s.pullPartition
+		if current.awaitsSpace && s.checkSpace(current.partition) != nil {
+			s.backlog.postponeTask(current)
+			return
+		}
 	}
 	err := run(ctx, current)
 	s.backlog.finishTask(current, cmp.Or(ctx.Err(), err))
@@ -80,15 +95,15 @@ func (s *Service) getTaskVersion(ctx context.Context) (id.TableVersion, error) {
 	return version, ctx.Err()
 }
 
-// startTasks calls start for the most urgent items, up to maxRunningTasks. It
+// startTasks calls start for the most urgent items, up to taskLimit. It
 // returns when the next delayed item is due, or zero.
-func (b *backlog) startTasks(ctx context.Context, start func(context.Context, task)) (deadline time.Time) {
+func (b *backlog) startTasks(ctx context.Context, taskLimit int, start func(context.Context, task)) (deadline time.Time) {
 	b.lockAndRefresh()
 	defer b.mutex.Unlock()
 	if b.isQueueStale && (len(b.queue) <= maxShortQueueLength || time.Since(b.fillTime) >= minSortInterval) {
 		b.queue = nil
 	}
-	for b.view != nil && b.runningCount < maxRunningTasks {
+	for b.view != nil && b.runningCount < taskLimit {
 		if len(b.queue) == 0 {
 			if deadline = b.fillQueue(); len(b.queue) == 0 {
 				break
@@ -98,11 +113,12 @@ func (b *backlog) startTasks(ctx context.Context, start func(context.Context, ta
 		item := b.items[partition]
 		taskContext, cancel := context.WithCancel(ctx)
 		b.queue, b.runningCount = b.queue[1:], b.runningCount+1
+		awaitsSpace := !item.isRequested && errors.Is(item.failure, blockstore.ErrFull) && item.failureDigest == b.view.digest && time.Since(item.attemptTime) < fullRetryInterval
 		item.cancel, item.startedAfterAwait = cancel, true
 		item.isRequested, item.hasNewLoss, item.awaitsDrop = false, false, false
 		start(taskContext, task{
 			partition: partition, view: b.view, holders: b.view.listHolders(partition), isDegraded: item.isDegraded,
-			isRecount: item.isUncounted, keepsCopies: b.recount.pausesDrops(b.view.members, b.self),
+			awaitsSpace: awaitsSpace, isRecount: item.isUncounted, keepsCopies: b.recount.pausesDrops(b.view.members, b.self),
 			mayDelegate: item.isDegraded || item.isUncounted || item.mayHaveStrays || len(item.predecessors) > 0,
 		})
 	}
@@ -147,13 +163,28 @@ func computeUrgency(holders []holder, isDegraded bool) int {
 	return urgency
 }
 
+// postponeTask ends a task that has done nothing.
+func (b *backlog) postponeTask(postponed task) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	item := b.items[postponed.partition]
+	item.cancel()
+	if item.cancel = nil; !item.isRequested {
+		item.retryDelay = min(max(2*item.retryDelay, minRetryDelay), maxRetryDelay)
+		item.notBefore = time.Now().Add(item.retryDelay)
+	}
+	b.runningCount--
+	notify.Send(b.hasWork)
+}
+
 func (b *backlog) finishTask(finished task, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	item := b.items[finished.partition]
 	item.cancel()
-	item.cancel, item.failure = nil, nil
+	item.cancel, item.failure, item.attemptTime = nil, nil, time.Now()
 	item.isAwaited = item.isAwaited && !item.startedAfterAwait
+	item.isUncompared = item.isUncompared && (!item.startedAfterAwait || err != nil)
 	b.runningCount--
 	notify.Send(b.hasWork)
 	hasKeptCopies := errors.Is(err, errCopiesKept)

@@ -22,7 +22,9 @@ func TestLossesOfSinglePartitionsDoNotEachSortALongQueue(t *testing.T) {
 		config := newFixture(t, pooltest.ClusterOptions{NodeCount: 3, PartitionCount: 512}).getService("n0").config
 		b := newBacklog("n0", config.Tables, config.Members, true)
 		var last task
-		startTasks := func() { b.startTasks(t.Context(), func(_ context.Context, started task) { last = started }) }
+		startTasks := func() {
+			b.startTasks(t.Context(), maxRunningTasks, func(_ context.Context, started task) { last = started })
+		}
 		startTasks()
 		lost := last.partition
 		b.finishTask(last, nil)

@@ -76,7 +76,9 @@ func (d damageRecord) needsAnotherWalk() bool { return d.AwaitsSource || d.Unkno
 // clusterScrub coordinates one ScrubCluster.
 type clusterScrub struct {
 	*Service
-	options  walkOptions
+	options walkOptions
+	// baseline, if set, has the roots that need no check.
+	baseline *baseline
 	walkSlot scheduling.StaggerSlot
 	// timedOutVolumes has each id.Volume whose source has timed out, so that its other roots do not wait again.
 	timedOutVolumes sync.Map
@@ -89,6 +91,7 @@ type clusterScrub struct {
 }
 
 func (s *Service) newClusterScrub(options walkOptions) *clusterScrub {
+	options.TrustsRepair = options.TrustsRepair && !s.getDamage().hasMissingBlocks()
 	return &clusterScrub{Service: s, options: options, walkSlot: scheduling.NewStaggerSlot(), lost: map[block.Hash]bool{}}
 }
 
@@ -100,12 +103,16 @@ func (s *Service) ScrubCluster(ctx context.Context) (ScrubReport, error) {
 	if err != nil {
 		return ScrubReport{}, err
 	}
-	scrub := s.newClusterScrub(walkOptions{})
+	scrub := s.newClusterScrub(walkOptions{TrustsRepair: true})
 	var nodeScrubs sync.WaitGroup
 	for _, node := range table.GetNodes() {
 		nodeScrubs.Go(func() { scrub.scrubNode(ctx, node.Name) })
 	}
 	nodeScrubs.Wait()
+	if scrub.options.TrustsRepair { // The owners were equal, and no event has degraded a partition since.
+		status := s.GetClusterStatus(ctx)
+		scrub.options.TrustsRepair = status.isRepaired && status.TableVersion == table.Version
+	}
 	return s.finishScrub(ctx, scrub)
 }
 
@@ -118,12 +125,15 @@ func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubRe
 	if err := scrub.scrubRoots(ctx, rootsPerNode*len(table.GetNodes())); err != nil {
 		return ScrubReport{}, fmt.Errorf("scrub: %w", err)
 	}
+	if err := scrub.confirmScope(ctx); err != nil {
+		return ScrubReport{}, err
+	}
 	scrub.report.LostBlockCount = uint64(len(scrub.lost))
 	record := damageRecord{LostBlockCount: len(scrub.lost), Unknown: scrub.report.unknown}
 	record.AwaitsSource = s.getDamage().AwaitsSource && (!scrub.options.PullsData || scrub.report.isInconclusive())
-	if scrub.report.isInconclusive() { // An earlier loss is not disproved.
+	if scrub.report.isInconclusive() || scrub.isScoped() { // An earlier loss is not disproved.
 		record.LostBlockCount = max(record.LostBlockCount, s.getDamage().LostBlockCount)
-		if record.Unknown.Count == 0 && scrub.hasFailedWalk {
+		if record.Unknown.Count == 0 && (scrub.hasFailedWalk || scrub.isScoped()) {
 			record.Unknown = s.getDamage().Unknown
 		}
 	}
@@ -146,6 +156,7 @@ func (c *clusterScrub) scrubNode(ctx context.Context, name id.Node) {
 		}
 		*findings = append(*findings, fmt.Sprintf("the disks of node %s were not verified: %v", name, err))
 	}
+	c.options.TrustsRepair = c.options.TrustsRepair && err == nil && result.IsCompared
 	c.report.CorruptCopyCount += result.CorruptCopyCount
 	c.report.RepairedCopyCount += result.CopiedBlockCount
 }
@@ -177,7 +188,7 @@ func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
 	if err != nil {
 		return err
 	}
-	groups, references := groupIntoSeries(listRootReferences(roots))
+	groups, references := groupIntoSeries(c.baseline.selectChanges(listRootReferences(roots)))
 	// Clones, promoted volumes and backups share the blocks that the walk of a standby pulls again.
 	standbys := slices.DeleteFunc(slices.Clone(references), func(root rootReference) bool { return !root.hasFeed() })
 	if err := c.scrubEachRoot(ctx, standbys, concurrency); err != nil {

@@ -24,6 +24,8 @@ type scrubFunc func(context.Context) (blockstore.ScrubResult, error)
 
 type nodeScrubResult struct {
 	CorruptCopyCount, CopiedBlockCount uint64
+	// IsCompared means that the node has completed the repair of each of its partitions.
+	IsCompared bool `cbor:",omitempty"`
 }
 
 // handleScrubNode verifies this node's packs, and then attempts the repair of each of its partitions.
@@ -40,7 +42,9 @@ func (s *Service) handleScrubNode(ctx context.Context, _ id.Node, _ struct{}) (n
 	for err == nil && s.backlog.hasAwaitedWork() {
 		err = retry.Sleep(ctx, backlogPollInterval)
 	}
-	return nodeScrubResult{CorruptCopyCount: scrubbed.CorruptCount, CopiedBlockCount: s.copiedBlockCount.Load() - copiedBefore}, err
+	return nodeScrubResult{
+		CorruptCopyCount: scrubbed.CorruptCount, CopiedBlockCount: s.copiedBlockCount.Load() - copiedBefore, IsCompared: !s.backlog.hasUncomparedPartition(),
+	}, err
 }
 
 // scrubStore finds corrupt copies that nobody reads. The store reports them through ReportLoss.

@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/cluster/placement"
 )
 
 const pinScrub catalog.PinPurpose = "scrub"
@@ -24,7 +25,13 @@ type rootReference struct {
 	Snapshot    *catalog.Snapshot
 	Series      *snapshotSeries
 	Pin         *catalog.Pin
+	// Base, if set, is a root whose blocks need no check.
+	Base block.Hash `cbor:",omitzero"`
 	walkOptions
+
+	// root and hasImports are those of the listing, and known only to the coordinator.
+	root       block.Hash
+	hasImports bool
 }
 
 func (r rootReference) hasFeed() bool { return r.Pin != nil && r.Pin.Feed != 0 }
@@ -38,6 +45,10 @@ type walkOptions struct {
 	SourceTimeout time.Duration `cbor:",omitempty"`
 	// SkipsSources makes every call to a source fail at once.
 	SkipsSources bool `cbor:",omitempty"`
+	// Partitions, unless it is empty, has the only partitions whose blocks are checked.
+	Partitions placement.SortedSet[id.Partition] `cbor:",omitempty"`
+	// TrustsRepair makes one owner's copy count as three.
+	TrustsRepair bool `cbor:",omitempty"`
 	// isStandby means that the root was complete in this cluster, so that its source only replaces lost blocks.
 	isStandby bool
 }
@@ -70,17 +81,17 @@ func listRootReferences(roots catalog.Roots) []rootReference {
 	for _, volume := range roots.Volumes {
 		names[volume.ID] = volume.Name
 		if !volume.Root.IsZero() {
-			references = append(references, rootReference{Description: "volume " + volume.Name, Volume: volume.ID})
+			references = append(references, rootReference{Description: "volume " + volume.Name, Volume: volume.ID, root: volume.Root, hasImports: len(volume.Imports) > 0})
 		}
 	}
 	for _, snapshot := range roots.Snapshots {
 		description := fmt.Sprintf("snapshot %s of volume %s", snapshot.Name, cmp.Or(names[snapshot.Volume], snapshot.Volume.String()))
-		references = append(references, rootReference{Description: description, Volume: snapshot.Volume, Snapshot: &snapshot})
+		references = append(references, rootReference{Description: description, Volume: snapshot.Volume, Snapshot: &snapshot, root: snapshot.Root, hasImports: len(snapshot.Imports) > 0})
 	}
 	for _, pin := range roots.Pins {
 		if pin.Purpose != pinScrub {
 			description := fmt.Sprintf("%s pin of volume %s", pin.Purpose, cmp.Or(names[pin.Volume], pin.Volume.String()))
-			references = append(references, rootReference{Description: description, Volume: pin.Volume, Pin: &pin})
+			references = append(references, rootReference{Description: description, Volume: pin.Volume, Pin: &pin, root: pin.Root, hasImports: len(pin.Imports) > 0})
 		}
 	}
 	return references
@@ -93,7 +104,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 		return rootScrubResult{}, err
 	}
 	if root.Series != nil {
-		return s.checkRoots(ctx, root.Series.Roots, root.Series.Imports, root.walkOptions), ctx.Err()
+		return s.checkRoots(ctx, root.Base, root.Series.Roots, root.Series.Imports, root.walkOptions), ctx.Err()
 	}
 	pinID := id.NewRandom[id.Pin]()
 	defer s.removePin(pinID) // Also after an error, since the outcome may be unknown.
@@ -107,7 +118,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 	if root.isStandby = root.hasFeed(); root.isStandby {
 		pin.Imports = []id.Move{root.Pin.Feed}
 	}
-	result := s.checkRoots(ctx, []block.Hash{pin.Root}, pin.Imports, root.walkOptions)
+	result := s.checkRoots(ctx, root.Base, []block.Hash{pin.Root}, pin.Imports, root.walkOptions)
 	if _, err = s.config.Catalog.GetPin(ctx, pinID); errors.Is(err, catalog.ErrNotFound) {
 		return rootScrubResult{}, errPinExpired
 	}

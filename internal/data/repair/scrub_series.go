@@ -44,7 +44,7 @@ func (c *clusterScrub) scrubSeries(ctx context.Context, shard uint64, snapshots 
 	for _, reference := range snapshots {
 		series.Roots = append(series.Roots, reference.Snapshot.Root)
 	}
-	result, err := c.requestWalk(ctx, shard, rootReference{Description: snapshots[0].Description, Volume: snapshots[0].Volume, Series: series})
+	result, err := c.requestWalk(ctx, shard, rootReference{Description: snapshots[0].Description, Volume: snapshots[0].Volume, Series: series, Base: snapshots[0].Base})
 	isIntact = len(result.Lost) == 0 && result.UnavailableCount == 0 && result.RemoteCount == 0 && result.Failure == ""
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -42,7 +42,11 @@ func (s *Service) maintainSerial(ctx context.Context) error {
 	s.diskLosses.hadCurrentSerial.Store(storeSerial >= recorded.Value)
 	isOutdated := storeSerial < recorded.Value || recorded.Value > 0 && s.backlog.isStoreEmpty
 	if isOutdated || s.config.Store.WasLeftOpen() {
-		if err := s.diskLosses.addNodes(ctx, !isOutdated, s.self); err != nil {
+		cause := lossByCrash
+		if isOutdated {
+			cause = lossCertain
+		}
+		if err := s.diskLosses.addNodes(ctx, cause, s.self); err != nil {
 			return err
 		}
 	}
@@ -122,7 +126,7 @@ func (s *Service) raiseSerial(ctx context.Context, serial uint64, mustRecord boo
 	lossCount, isVerifying := s.config.Store.CountLosses(), s.isVerifyingStore.Load()
 	hasNewLoss := lossCount != s.diskLosses.recordedLossCount.Load()
 	if hasNewLoss {
-		if err := s.diskLosses.recordNodes(ctx, s.self); err != nil {
+		if err := s.diskLosses.addNodes(ctx, lossCertain, s.self); err != nil {
 			return false, err
 		}
 	}

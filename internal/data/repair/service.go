@@ -21,7 +21,7 @@
 //     a comparison that started after that event has completed. A full owner completes it
 //     once three other holders have confirmed each block that it lacks.
 //   - After three nodes have lost disks or copies before a repair was complete, the pool is
-//     unhealthy until a walk of all roots has found every retained block.
+//     unhealthy until a walk has found every retained block that they can have lost.
 //   - A block is lost only if pool.Client.Locate proves its absence. One whose state is unknown keeps
 //     the pool unhealthy, and the walk is repeated until it is found or lost.
 //   - After the upgrade from release 0.1.0, the pool is unhealthy until every node has passed
@@ -74,12 +74,14 @@ type Config struct {
 	Index    *timeindex.Store
 	// IsClientOnly means that this node stores nothing. It only follows the pool's state, and reports its late puts.
 	IsClientOnly bool
-	// BytesPerSecond limits what this node copies while it serves foreground
-	// requests. An idle node copies idleRateFactor times as fast.
+	// BytesPerSecond limits what this node copies while it serves foreground requests, or what
+	// a new node copies from each other one. An idle node copies idleRateFactor times as fast.
 	BytesPerSecond int
 	Scheduler      *scheduling.Scheduler
 	// ScrubInterval is the mean time between background scrubs of this node's disks.
 	ScrubInterval time.Duration
+	// BaselineBlockCount is the size of the resolver's store from which it keeps a baseline.
+	BaselineBlockCount uint64
 	// OpenReader returns the reader of a root whose pages may be in another cluster.
 	OpenReader func(imports []id.Move) pool.Reader
 	// ListAbsentAtSources returns the hashes that no source of imports has. Only roots with imports need it and OpenReader.
@@ -110,8 +112,8 @@ type Service struct {
 	extraCopySlots *semaphore.Weighted
 	damage         atomic.Pointer[damageRecord]
 	diskLosses     *diskLosses
-	// nextPartialWalk and nextRepeatedWalk belong to resolveDiskLosses.
-	nextPartialWalk, nextRepeatedWalk time.Time
+	// These times belong to resolveDiskLosses.
+	nextPartialWalk, nextRepeatedWalk, nextEarlyCheck time.Time
 	// isVerifyingStore is set during the scrub of an outdated store.
 	isVerifyingStore atomic.Bool
 	// isStoreVerified is set once that scrub, if any, has ended and the serial has risen.
@@ -123,16 +125,19 @@ type Service struct {
 	// hasUnscrubbedLoss is set from a bad copy until the end of a scrub of this node's disks.
 	hasUnscrubbedLoss atomic.Bool
 	runningScrubCount atomic.Int32
+	// isFilling is the last result of detectFill.
+	isFilling atomic.Bool
 	// lossTokens maps each id.Node to its last compareRequest.LossToken.
 	lossTokens sync.Map
 
-	copiedBlockCount, copiedBytes, droppedBlockCount atomic.Uint64
+	copiedBlockCount, copiedBytes, droppedBlockCount, lookupCount atomic.Uint64
 }
 
 // NewService registers the repair methods on config.Endpoint.
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
+	config.BaselineBlockCount = cmp.Or(config.BaselineBlockCount, DefaultBaselineBlockCount)
 	isStoreEmpty := config.Store.GetUsage().BlockCount == 0
 	s := &Service{
 		config:    config,
@@ -141,7 +146,7 @@ func NewService(config Config) *Service {
 		backlog:   newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members, isStoreEmpty),
 		throttle:  newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.Scheduler),
 	}
-	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store, s.backlog.hasProgress)
+	s.diskLosses = newDiskLosses(config, s.backlog.hasProgress)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.serialRequests = make(chan chan<- error)
 	s.hasUnreadableCopy, s.needsNewSerial = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -153,6 +158,9 @@ func NewService(config Config) *Service {
 	config.Client.SetUnlistedSource(s.listUnlistedNodes)
 	config.Server.ObserveSparePuts(s.backlog.addSparePuts)
 	transport.HandleTyped(config.Endpoint, compareMethod, s.handleCompare)
+	transport.HandleTyped(config.Endpoint, catchUpMethod, s.handleCatchUp)
+	transport.HandleTyped(config.Endpoint, finishBacklogMethod, s.handleFinishBacklog)
+	transport.HandleTyped(config.Endpoint, raiseSerialMethod, s.handleRaiseSerial)
 	transport.HandleTyped(config.Endpoint, offerMethod, s.handleOffer)
 	transport.HandleTyped(config.Endpoint, delegateMethod, s.handleDelegate)
 	transport.HandleTyped(config.Endpoint, reportMethod, s.handleReport)
@@ -171,11 +179,11 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks := []func(context.Context) error{
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
-		s.diskLosses.watchRecord, s.resolveDiskLosses, s.maintainSerial,
+		s.diskLosses.watchRecords, s.resolveDiskLosses, s.maintainSerial, s.maintainBaseline,
 		s.watchRecount, s.driveRecount, s.notifySuccessors, s.queryStaleClients,
 	}
 	if s.config.IsClientOnly {
-		tasks = []func(context.Context) error{s.runTasks, s.watchDamage, s.diskLosses.watchRecord, s.watchRecount, s.notifySuccessors}
+		tasks = []func(context.Context) error{s.runTasks, s.watchDamage, s.diskLosses.watchRecords, s.watchRecount, s.notifySuccessors}
 	}
 	for _, run := range tasks {
 		group.Go(func() error { return run(groupContext) })

@@ -15,7 +15,7 @@ const keptSpaceDivisor = 5
 // checkSpace keeps the replacement of lost holders from taking the space that writes need. It leaves a fifth of the node, or
 // as much as its reserve if the holders are destroyed or a single copy is left. A node that had little space leaves half of that.
 func (s *Service) checkSpace(partition id.Partition) error {
-	usage, holders := s.config.Store.GetUsage(), s.backlog.getView().listHolders(partition)
+	usage, holders := s.config.Store.GetSpace(), s.backlog.getView().listHolders(partition)
 	if usage.Full {
 		return blockstore.ErrFull
 	}

@@ -40,12 +40,15 @@ func TestRepairLeavesSpaceForWritesAlsoAfterTheMissingNodesAreDestroyed(t *testi
 		for _, name := range missingNames {
 			f.Members.SetState(name, membership.Destroyed)
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(fullRetryInterval / 3)
 		for _, name := range remainingNames {
 			require.False(t, f.GetNode(name).Store.GetUsage().Full, name)
 		}
 		require.False(t, f.getStatus().Healthy)
-		require.Contains(t, f.getStatus().Warnings[0], "kept for writes; add nodes or disks")
+		require.Regexp(t, `repair on 3 nodes lacks space for about [\d.]+ MiB of copies.*kept for writes; add nodes or disks`, f.getStatus().Warnings[0])
+		attemptTime := f.findLastAttempt("n0")
+		time.Sleep(fullRetryInterval / 2)
+		require.Equal(t, attemptTime, f.findLastAttempt("n0"), "a full owner has repeated a comparison")
 		f.putBlocks(1001, 20)
 
 		f.StartNode("n5", nil)
@@ -199,4 +202,17 @@ func TestFullOwnerReleasesADeadHolderAfterASlowRepair(t *testing.T) {
 			})
 		})
 	}
+}
+
+// findLastAttempt returns the end of the last task on a partition that name owns.
+func (f *fixture) findLastAttempt(name id.Node) (last time.Time) {
+	b := f.getService(name).backlog
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for partition, item := range b.items {
+		if findHolder(b.view.listHolders(partition), name).role == roleOwner && item.attemptTime.After(last) {
+			last = item.attemptTime
+		}
+	}
+	return last
 }

@@ -11,8 +11,10 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/units"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
 const (
@@ -51,6 +53,12 @@ type ClusterStatus struct {
 	isRepaired bool
 	// areTargetsRepaired is isRepaired without regard to the former holders that are down.
 	areTargetsRepaired bool
+	// isRepairedExceptAbsent is isRepaired without regard to the absent nodes and the partitions that they own.
+	isRepairedExceptAbsent bool
+	// missingContentBytes estimates the uncompressed size of the copies that the degraded partitions lack.
+	missingContentBytes uint64
+	// spaceFailures has the failure of each node whose repair lacks space.
+	spaceFailures []string
 	// diskLosses is the union of nodeReport.DiskLosses.
 	diskLosses []id.Node
 	// hasRecountOnAllNodes means that isRepaired covers the work of the recount.
@@ -95,6 +103,7 @@ func (s *Service) GetClusterStatus(ctx context.Context) ClusterStatus {
 			slices.ContainsFunc(reports, func(report *nodeReport) bool { return !report.Progress.hasApplied(current) })
 		if !isChanging || attempt == maxReportAttempts || retry.Sleep(ctx, reportRetryDelay) != nil {
 			status := combineReports(current, reports, s.getDamage())
+			status.addSpaceWarning(s.config.Store.GetUsage().Totals)
 			if current.table.IsZoneLimitRelaxed() {
 				status.Warnings = append(status.Warnings, "a small zone has no space for its share of the copies, so other zones hold more of them, and the loss of a zone is less tolerable; add capacity to the smallest zone")
 			}
@@ -178,6 +187,7 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	status := ClusterStatus{TableVersion: current.table.Version, table: current.table, absenceProblems: map[id.Node]string{}, hasRecountOnAllNodes: true}
 	isRecountPending, downFormerCount := false, 0
 	pending, degraded, contentBytes := map[id.Partition]bool{}, map[id.Partition]bool{}, map[id.Partition]uint64{}
+	copyBytes := map[id.Partition]uint64{}
 	outdatedCount, hasLostDisk := 0, map[id.Node]bool{}
 	for index, report := range reports {
 		node := current.nodes[index]
@@ -208,15 +218,18 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		}
 		for partition, size := range report.ContentBytes {
 			contentBytes[partition] = max(contentBytes[partition], size)
+			copyBytes[partition] += size
 		}
 	}
 	hasUnrepairedPartition := len(degraded) > 0
+	status.isRepairedExceptAbsent = outdatedCount == 0 && len(status.Problems) == len(status.absenceProblems)
 	for partition := range id.Partition(current.table.GetPartitionCount()) {
 		status.UniqueBytes += contentBytes[partition]
-		for _, owner := range current.table.GetOwners(partition) {
-			if reports[owner] == nil {
-				pending[partition], degraded[partition] = true, true
-			}
+		if slices.ContainsFunc(current.table.GetOwners(partition), func(owner placement.NodeIndex) bool { return reports[owner] == nil }) {
+			pending[partition], degraded[partition] = true, true
+		} else if degraded[partition] {
+			status.isRepairedExceptAbsent = false
+			status.missingContentBytes += max(placement.OwnerCount*contentBytes[partition], copyBytes[partition]) - copyBytes[partition]
 		}
 	}
 	status.PendingPartitionCount, status.DegradedPartitionCount = len(pending), len(degraded)
@@ -245,6 +258,19 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	status.DrainWaits = describeDrainWaits(current, reports, status.diskLosses, damage)
 	status.Healthy = len(status.Problems) == 0
 	return status
+}
+
+// addSpaceWarning assumes that the missing copies compress like the stored ones.
+func (c *ClusterStatus) addSpaceWarning(stored blockstore.Totals) {
+	if len(c.spaceFailures) == 0 {
+		return
+	}
+	missingBytes := float64(c.missingContentBytes)
+	if stored.ContentBytes > 0 {
+		missingBytes *= float64(stored.StoredBytes) / float64(stored.ContentBytes)
+	}
+	c.Warnings = slices.Insert(c.Warnings, 0, fmt.Sprintf("the repair on %d nodes lacks space for about %s of copies, such as on %s",
+		len(c.spaceFailures), units.FormatBytes(uint64(missingBytes)), c.spaceFailures[0]))
 }
 
 func (c *ClusterStatus) addDamageProblems(current *view, damage damageRecord) {
@@ -295,6 +321,8 @@ func (c *ClusterStatus) addNodeFindings(node holder, report *nodeReport) {
 		c.addProblem("%d copies on node %s give I/O errors and are not replaced yet", report.UnreadableCount, node.name)
 	case report.IsUnverified:
 		c.addProblem("the copies on node %s are not verified yet: its disks may be an older image, or had a bad copy", node.name)
+	case report.Progress.LacksSpace:
+		c.spaceFailures = append(c.spaceFailures, fmt.Sprintf("node %s: %s", node.name, report.Progress.Failure))
 	case report.Progress.Failure != "":
 		c.Warnings = append(c.Warnings, fmt.Sprintf("repair on node %s is retrying: %s", node.name, report.Progress.Failure))
 	}

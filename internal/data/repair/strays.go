@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +14,7 @@ import (
 func (s *Service) CheckNoStrays(ctx context.Context) error {
 	current := s.backlog.getView()
 	if current == nil {
-		return errors.New("the block pool has no placement table yet")
+		return errNoTable
 	}
 	var calls errgroup.Group
 	for _, node := range current.members.ListNodes() {

@@ -15,49 +15,80 @@ import (
 // A crash or a catalog restore is only a reason to check: the node's disks are most likely complete. If that check
 // needs blocks from the source of a move, the pool reports a warning instead of a problem, and repeats the check.
 
-// suspectedLossKey has those nodes of diskLossKey that have recorded nothing but such a suspicion.
-const suspectedLossKey = "suspected"
+const (
+	lossPollInterval      = time.Second
+	minEarlyCheckInterval = 5 * time.Second
+)
 
-const lossPollInterval = time.Second
+// errScopeFailed reports a limited check that a walk of all roots must replace.
+var errScopeFailed = errors.New("the limited check has found a problem, or its baseline has expired")
 
-// recordSuspicion is recordNodes for this node, without evidence of a loss.
-func (d *diskLosses) recordSuspicion(ctx context.Context) error {
-	return d.addNodes(ctx, true, d.self)
-}
-
-// updateSuspects is the part of a transaction that adds names to the set unresolved.
-func (d *diskLosses) updateSuspects(tx *catalog.Transaction, unresolved, names []id.Node, isSuspicion bool) error {
-	record, _, err := d.records.Read(tx, suspectedLossKey)
-	if err != nil {
-		return err
-	}
-	suspects := slices.DeleteFunc(record.Value, func(name id.Node) bool {
-		return !slices.Contains(unresolved, name) || !isSuspicion && slices.Contains(names, name)
-	})
-	for _, name := range names {
-		if isSuspicion && !slices.Contains(unresolved, name) {
-			suspects = append(suspects, name)
+// listPartitionsAtRisk returns the partitions in which three of losses can have had a block. A suspect that the table lists counts only where
+// it is a holder, because it is not delisted while it may have a last copy. That does not hold for a destroyed node, whose loss is certain.
+func listPartitionsAtRisk(table *placement.Table, losses, certain []id.Node) (partitions []id.Partition) {
+	isSuspect, generalCount := make([]bool, len(table.GetNodes())), 0
+	for _, name := range losses {
+		if index, isListed := table.FindNode(name); isListed && !slices.Contains(certain, name) {
+			isSuspect[index] = true
+		} else {
+			generalCount++
 		}
 	}
-	return d.records.Write(tx, suspectedLossKey, suspects)
-}
-
-// isOnlySuspected reports whether too few of losses are certain to have cost a block all its copies.
-func (d *diskLosses) isOnlySuspected(ctx context.Context, losses []id.Node) (bool, error) {
-	suspects, err := d.records.Get(ctx, suspectedLossKey)
-	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-		return false, err
+	for partition := range id.Partition(table.GetPartitionCount()) {
+		count := generalCount
+		for _, index := range table.GetHolders(partition) {
+			if isSuspect[index] {
+				count++
+			}
+		}
+		if count >= placement.OwnerCount {
+			partitions = append(partitions, partition)
+		}
 	}
-	return len(listCertainLosses(losses, suspects.Value)) < placement.OwnerCount, nil
+	return partitions
 }
 
-func listCertainLosses(losses, suspects []id.Node) []id.Node {
-	return slices.DeleteFunc(slices.Clone(losses), func(name id.Node) bool { return slices.Contains(suspects, name) })
+func (c *clusterScrub) isScoped() bool { return c.baseline != nil || len(c.options.Partitions) > 0 }
+
+// confirmScope follows the walks.
+func (c *clusterScrub) confirmScope(ctx context.Context) error {
+	if c.isScoped() && len(c.report.Problems) > 0 {
+		return errScopeFailed
+	}
+	if c.baseline == nil {
+		return nil
+	}
+	current, err := c.readBaseline(ctx)
+	if err == nil && current == nil {
+		err = errScopeFailed
+	}
+	return err
 }
 
-// checkSuspectedLosses walks all roots of a repaired pool, and resolves record unless a node keeps the walk from ending.
-func (s *Service) checkSuspectedLosses(ctx context.Context, record catalog.Record[[]id.Node]) error {
-	report, err := s.checkRetainedBlocks(ctx, walkOptions{SourceTimeout: firstSourceTimeout})
+// checkPartitions checks the blocks in partitions that are newer than the baseline, and all blocks if it finds a problem.
+func (s *Service) checkPartitions(ctx context.Context, partitions []id.Partition) (report ScrubReport, err error) {
+	options := walkOptions{SourceTimeout: firstSourceTimeout, TrustsRepair: true}
+	scrub := s.newClusterScrub(options)
+	if len(partitions) < s.config.Tables.GetTable().GetPartitionCount() {
+		scrub.options.Partitions = partitions
+	}
+	if scrub.baseline, err = s.readBaseline(ctx); err != nil {
+		return report, err
+	}
+	if report, err = s.runLossCheck(ctx, scrub); errors.Is(err, errScopeFailed) {
+		return s.checkRetainedBlocks(ctx, options)
+	}
+	s.config.Logger.Info("checked the blocks that crashes can have cost", "block_count", report.CheckedBlockCount,
+		"partition_count", len(partitions), "has_baseline", scrub.baseline != nil, "error", err)
+	return report, err
+}
+
+// checkSuspectedLosses checks partitions of a repaired pool, and resolves losses unless a node keeps the walk from ending.
+func (s *Service) checkSuspectedLosses(ctx context.Context, losses lossSet, partitions []id.Partition) error {
+	if len(partitions) == 0 {
+		return s.diskLosses.clearSet(ctx, losses)
+	}
+	report, err := s.checkPartitions(ctx, partitions)
 	isSourceAway := report.isSourceUnavailable() && len(s.ListAwaitedNodes()) == 0 && s.GetClusterStatus(ctx).isRepaired
 	// A hydration does not pull a block twice, so the later walk must pull the remote ones.
 	if isSourceAway || err == nil && report.RemoteBlockCount > 0 {
@@ -72,7 +103,27 @@ func (s *Service) checkSuspectedLosses(ctx context.Context, record catalog.Recor
 	if err != nil {
 		return err
 	}
-	return s.diskLosses.clearRecord(ctx, record.Revision)
+	return s.diskLosses.clearSet(ctx, losses)
+}
+
+// checkCrashesEarly resolves losses while nodes are absent, because their replacement will end the baseline. Its blocks
+// are still on their owners, and the check gives each newer one three copies on the other nodes. Without success it has no effect.
+func (s *Service) checkCrashesEarly(ctx context.Context, losses lossSet) (err error) {
+	if time.Now().Before(s.nextEarlyCheck) {
+		return nil
+	}
+	startTime := time.Now()
+	defer func() { s.nextEarlyCheck = time.Now().Add(max(time.Since(startTime), minEarlyCheckInterval)) }()
+	scrub := s.newClusterScrub(walkOptions{SourceTimeout: firstSourceTimeout})
+	if scrub.baseline, err = s.readBaseline(ctx); scrub.baseline == nil {
+		return err
+	}
+	report, err := s.runLossCheck(ctx, scrub)
+	if err != nil || report.RemoteBlockCount > 0 {
+		return err
+	}
+	s.config.Logger.Info("checked the blocks that crashes can have cost, while nodes are absent", "block_count", report.CheckedBlockCount)
+	return s.diskLosses.clearSet(ctx, losses)
 }
 
 // repeatPostponedWalk runs until damageRecord.needsAnotherWalk ends.
@@ -92,12 +143,12 @@ func (s *Service) repeatPostponedWalk(ctx context.Context) error {
 func (s *Service) WaitUntilLossesAreChecked(ctx context.Context) error {
 	for {
 		// A resolution sets AwaitsSource before it clears the losses, so they are read in the opposite order.
-		losses, lossesErr := s.diskLosses.fetchNodes(ctx)
+		losses, lossesErr := s.diskLosses.fetchSet(ctx)
 		damage, damageErr := s.openDamageCollection().Get(ctx, damageKey)
 		if errors.Is(damageErr, catalog.ErrNotFound) {
 			damageErr = nil
 		}
-		if err := errors.Join(lossesErr, damageErr); err != nil || len(losses) < placement.OwnerCount && !damage.Value.needsAnotherWalk() {
+		if err := errors.Join(lossesErr, damageErr); err != nil || len(losses.nodes) < placement.OwnerCount && !damage.Value.needsAnotherWalk() {
 			return err
 		}
 		if err := retry.Sleep(ctx, lossPollInterval); err != nil {

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/time/rate"
 
@@ -14,14 +15,16 @@ const (
 	// Index work counts as this many bytes per entry.
 	scannedEntryCost = 16
 	lookupCost       = 256
-	// The walk of a scrub consists of lookups alone, which this cost limits to 50,000 per second at the default rate.
-	scrubLookupCost = 1024
+	// The walk of a scrub consists of lookups alone, which this cost limits to 200,000 per second at the default rate.
+	scrubLookupCost = lookupCost
 )
 
 // throttle applies Config.BytesPerSecond, below which the scheduler may slow the work further.
 // A byte costs one token between idle nodes and idleRateFactor tokens beside foreground requests.
 type throttle struct {
-	limiter                           *rate.Limiter
+	limiter *rate.Limiter
+	// sourceLimiters maps each id.Node to the *rate.Limiter that replaces limiter for the copies that fill this node.
+	sourceLimiters                    sync.Map
 	scheduler                         *scheduling.Scheduler
 	urgentFlow, repairFlow, scrubFlow *scheduling.Flow
 }
@@ -48,8 +51,13 @@ func (t *throttle) waitForCopy(ctx context.Context, source copySource, size uint
 	if source.isBusy || !t.scheduler.IsIdle() {
 		tokens *= idleRateFactor
 	}
+	limiter := t.limiter
+	if source.isFill {
+		stored, _ := t.sourceLimiters.LoadOrStore(source.node, rate.NewLimiter(limiter.Limit(), burstTokens))
+		limiter = stored.(*rate.Limiter)
+	}
 	for ; tokens > 0; tokens -= min(tokens, burstTokens) {
-		if err := t.limiter.WaitN(ctx, int(min(tokens, burstTokens))); err != nil {
+		if err := limiter.WaitN(ctx, int(min(tokens, burstTokens))); err != nil {
 			return err
 		}
 	}

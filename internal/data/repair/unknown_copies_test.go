@@ -53,7 +53,7 @@ func TestNewOwnerIsDegradedByALossOfThePreviousOwner(t *testing.T) {
 		f.Members.SetState(holders[0], membership.Draining)
 		time.Sleep(time.Second)
 		require.Zero(t, countDegraded())
-		require.NoError(t, f.getService(holders[0]).diskLosses.recordNodes(f.ctx, holders[0]))
+		require.NoError(t, f.getService(holders[0]).diskLosses.addNodes(f.ctx, lossCertain, holders[0]))
 		time.Sleep(time.Second)
 		require.Equal(t, 1, countDegraded())
 	})

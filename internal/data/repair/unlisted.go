@@ -26,7 +26,7 @@ func selectUnlistedNodes(table *placement.Table, members *membership.Snapshot, l
 
 // listUnlistedNodes is a pool.UnlistedSource.
 func (s *Service) listUnlistedNodes(table *placement.Table) (up, down []id.Node) {
-	return selectUnlistedNodes(table, s.config.Members.GetSnapshot(), s.diskLosses.getRecord().Value, s.getDamage())
+	return selectUnlistedNodes(table, s.config.Members.GetSnapshot(), s.diskLosses.getSet().nodes, s.getDamage())
 }
 
 // ListAwaitedNodes returns the delisted nodes that are down and may have the last copy of a block.

@@ -25,7 +25,7 @@ func (p *process) openBlockStore() (err error) {
 		directories = append(directories, filepath.Join(disk.path, poolDirectoryName))
 	}
 	p.blocks, err = blockstore.Open(blockstore.Config{
-		FS: p.environment.FS, PackBytes: p.environment.PackBytes,
+		FS: p.environment.FS, PackBytes: p.environment.PackBytes, GetClusterVersion: p.directories.findClusterVersion,
 		Directories: directories, CapacityBytes: p.options.CapacityBytes, KeepFreePercent: p.options.KeepFreePercent, OnLoss: p.reportLoss,
 		MissingDiskCount: len(p.directories.failures), Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
 	})

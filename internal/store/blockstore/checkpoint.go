@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/store/hashindex"
 )
 
@@ -51,6 +52,9 @@ type checkpointMetadata struct {
 	MinimumStamp, HighestStamp id.Generation
 	DiskCount                  int
 	Packs                      []indexedPack
+
+	// summaries follows the CBOR item. See appendSummaries.
+	summaries []byte
 }
 
 // indexedPack is the stored form of a pack's identity and packState.
@@ -69,7 +73,8 @@ func parseCheckpointMetadata(data []byte) (metadata checkpointMetadata, err erro
 	if err != nil {
 		return metadata, err
 	}
-	if err := decoder.Unmarshal(data, &metadata); err != nil {
+	rest, err := decoder.UnmarshalFirst(data, &metadata)
+	if metadata.summaries = rest; err != nil {
 		return metadata, fmt.Errorf("%w: checkpoint metadata: %w", hashindex.ErrCorrupt, err)
 	}
 	return metadata, nil
@@ -151,6 +156,7 @@ func (c *checkpointer) writeFinalCheckpoint() error {
 }
 
 func (c *checkpointer) freezeIndex() error {
+	mayHaveSummaries := c.config.GetClusterVersion() >= version.Cluster3 // It may wait for a disk, so it precedes the locks.
 	c.barrier.Lock()
 	defer c.barrier.Unlock()
 	c.index.stateMutex.Lock()
@@ -162,6 +168,7 @@ func (c *checkpointer) freezeIndex() error {
 		metadata.Number = c.number
 	}
 	c.packs.mutex.RLock()
+	defer c.packs.mutex.RUnlock()
 	for _, p := range c.packs.byID {
 		if c.isReplayed && c.packs.skippedSectors[p] == 0 {
 			p.state.indexedSize = max(p.state.indexedSize, p.size.Load())
@@ -171,12 +178,15 @@ func (c *checkpointer) freezeIndex() error {
 			BlockCount: p.state.live.BlockCount, ContentBytes: p.state.live.ContentBytes, StoredBytes: p.state.live.StoredBytes,
 		})
 	}
-	c.packs.mutex.RUnlock()
 	data, err := cbor.Marshal(metadata)
-	if err == nil {
-		c.index.table.Freeze(data)
+	if err != nil {
+		return err
 	}
-	return err
+	if mayHaveSummaries && c.isReplayed {
+		data = c.index.appendSummaries(data)
+	}
+	c.index.table.Freeze(data)
+	return nil
 }
 
 // writeLabeledCheckpoint also records the checkpoint in the disk labels, so that

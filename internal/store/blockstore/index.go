@@ -28,6 +28,7 @@ type blockIndex struct {
 	// stateMutex makes an update of table atomic with the pack states and summaries derived from it.
 	stateMutex sync.Mutex
 	summaries  summaryTable
+	recent     recentChanges
 
 	// replayBytes is the size of the records since the last checkpoint.
 	replayBytes      atomic.Uint64
@@ -159,6 +160,11 @@ func (x *blockIndex) applyChanges(changes []indexChange) {
 		}
 		if x.packs.isPresent(after) {
 			x.summaries.addEntry(after.Entry)
+			if !x.packs.isPresent(before) || before.Stamp != after.Stamp {
+				x.recordChange(after.Entry)
+			}
+		} else if x.packs.isPresent(before) {
+			x.recordChange(Entry{Hash: before.Hash})
 		}
 		encoded[i] = changes[i].encode()
 	}

@@ -52,6 +52,11 @@ func (r *recovery) recoverState(discardIndex bool) error {
 	}
 	// A removed or emptied disk may have had packs that are newer than the checkpoint.
 	r.checkpoints.recoveredWithLoss = r.checkpoints.recoveredWithLoss || len(found.labels) < metadata.DiskCount
+	if r.index.minimumStamp = metadata.MinimumStamp; len(r.packs.truncatedSizes) == 0 {
+		if err := r.index.loadSummaries(metadata.summaries); err != nil {
+			return err
+		}
+	}
 	for _, p := range r.packs.listPacks() {
 		if err := r.replayPack(p); err != nil {
 			return err
@@ -80,9 +85,13 @@ func (r *recovery) recoverState(discardIndex bool) error {
 func (r *recovery) restoreStamps(metadata checkpointMetadata) {
 	label := r.disks.label.Load()
 	label.merge(fileHeader{highestStamp: metadata.HighestStamp})
-	r.checkpoints.number, r.index.minimumStamp = max(metadata.Number, label.checkpointNumber), metadata.MinimumStamp
+	r.checkpoints.number = max(metadata.Number, label.checkpointNumber)
 	if (r.isIndexOutdated(metadata) || r.checkpoints.recoveredWithLoss) && !defect.IsEnabled(defect.RebuildLowersStamps) {
 		r.index.minimumStamp = max(r.index.minimumStamp, label.highestStamp)
+	}
+	if r.index.minimumStamp != metadata.MinimumStamp { // The summaries cover the stamps.
+		clear(r.index.summaries.groups[:])
+		clear(r.index.recent[:])
 	}
 }
 
@@ -312,7 +321,7 @@ func (r *recovery) replayRecords(records []scannedRecord) error {
 			}
 		}
 		r.disks.label.Load().merge(fileHeader{highestStamp: scanned.stamp})
-		if after.Stamp = max(before.Stamp, scanned.stamp); after.exists() && after != before {
+		if after.Stamp = max(before.Stamp, scanned.stamp, r.index.minimumStamp); after.exists() && after != before {
 			latest[scanned.hash] = after
 			changes = append(changes, indexChange{before, after})
 		}

@@ -164,7 +164,12 @@ func (x *blockIndex) listPackUsage() []packUsage {
 }
 
 // GetUsage reads counters and the free space of the file systems, and no block or index data.
-func (s *Store) GetUsage() Usage {
+func (s *Store) GetUsage() Usage { return s.measureUsage(true) }
+
+// GetSpace is GetUsage without Totals and GarbageBytes, which take a pass over all packs.
+func (s *Store) GetSpace() Usage { return s.measureUsage(false) }
+
+func (s *Store) measureUsage(includesPacks bool) Usage {
 	var usage Usage
 	for _, d := range s.disks {
 		usage.Disks = append(usage.Disks, d.getStatus())
@@ -179,9 +184,11 @@ func (s *Store) GetUsage() Usage {
 		return usage
 	}
 	defer e.release()
-	for _, p := range e.index.listPackUsage() {
-		usage.Add(p.live)
-		usage.GarbageBytes += p.garbageBytes
+	if includesPacks {
+		for _, p := range e.index.listPackUsage() {
+			usage.Add(p.live)
+			usage.GarbageBytes += p.garbageBytes
+		}
 	}
 	usage.FileBytes = e.space.getFileBytes()
 	usage.CapacityBytes = e.space.limits.capacityBytes

@@ -36,6 +36,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/store/hashindex"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
@@ -95,6 +96,9 @@ func Open(config Config) (*Store, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.GetClusterVersion == nil {
+		config.GetClusterVersion = func() version.Cluster { return version.MaxCluster }
 	}
 	if config.OnLoss == nil {
 		config.OnLoss = func(HashRange) {}

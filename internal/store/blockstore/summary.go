@@ -16,15 +16,24 @@ const (
 	bucketsPerGroup = 1 << (groupShift - bucketShift)
 )
 
-type summaryGroup [bucketsPerGroup]Summary
+type summaryGroup struct {
+	total   Summary
+	buckets [bucketsPerGroup]Summary
+}
 
-// summaryTable has a summary per bucket, 2 MiB in all. A group is computed
+func (g *summaryGroup) addDelta(bucketIndex uint64, delta Summary) {
+	g.total.Add(delta)
+	g.buckets[bucketIndex].Add(delta)
+}
+
+// summaryTable has a summary per bucket, 2 MiB in all. A group comes from the checkpoint, or is computed
 // from the index at its first use, and from then on updated with every change.
 type summaryTable struct {
 	// loadMutex is held while a group is read, so no caller sees one that is partly loaded.
 	loadMutex sync.Mutex
-	// groups is guarded by blockIndex.stateMutex.
-	groups [groupCount]*summaryGroup
+	// blockIndex.stateMutex guards groups and loadingGroup, the one that is incomplete.
+	groups       [groupCount]*summaryGroup
+	loadingGroup *summaryGroup
 }
 
 // SummarizeEntry returns the summary of one (hash, stamp) pair. Nodes exchange
@@ -50,7 +59,7 @@ func getBucketIndex(prefix uint64) uint64 { return prefix >> bucketShift % bucke
 
 func (t *summaryTable) addDelta(prefix uint64, delta Summary) {
 	if group := t.groups[prefix>>groupShift]; group != nil {
-		group[getBucketIndex(prefix)].Add(delta)
+		group.addDelta(getBucketIndex(prefix), delta)
 	}
 }
 
@@ -59,8 +68,19 @@ func (t *summaryTable) addEntry(entry Entry) {
 }
 
 func (t *summaryTable) subtractEntry(entry Entry) {
-	s := SummarizeEntry(entry)
-	t.addDelta(GetPrefix(entry.Hash), Summary{-s.Count, -s.ContentBytes, -s.HashDigest, -s.StampDigest})
+	t.addDelta(GetPrefix(entry.Hash), SummarizeEntry(entry).negate())
+}
+
+func (s Summary) negate() Summary {
+	return Summary{-s.Count, -s.ContentBytes, -s.HashDigest, -s.StampDigest}
+}
+
+// countBlocks returns zero for a group that is not loaded.
+func (t *summaryTable) countBlocks(groupIndex uint64) uint64 {
+	if group := t.groups[groupIndex]; group != nil && group != t.loadingGroup {
+		return group.total.Count
+	}
+	return 0
 }
 
 // Summarize returns the summary of hashRange. It reads memory for the part of
@@ -74,9 +94,10 @@ func (s *Store) Summarize(hashRange HashRange) (summary Summary, err error) {
 	for first := hashRange.First; first <= hashRange.Last; {
 		last := min(first|bucketMask, hashRange.Last)
 		if last-first == bucketMask {
-			// Extend to the last whole bucket of the range in this group.
-			last = (min(first|groupMask, hashRange.Last) - bucketMask) | bucketMask
-			err = e.index.addBucketSummaries(&summary, HashRange{first, last})
+			var buckets Summary
+			last = (hashRange.Last - bucketMask) | bucketMask // The end of the last whole bucket.
+			buckets, err = e.index.summarizeBuckets(HashRange{first, last}, func() {})
+			summary.Add(buckets)
 		} else {
 			err = s.Scan(HashRange{first, last}, func(entry Entry) error {
 				summary.Add(SummarizeEntry(entry))
@@ -91,23 +112,33 @@ func (s *Store) Summarize(hashRange HashRange) (summary Summary, err error) {
 	return summary, err
 }
 
-// addBucketSummaries requires that buckets consists of whole buckets of one group.
-func (x *blockIndex) addBucketSummaries(summary *Summary, buckets HashRange) error {
+// summarizeBuckets requires that buckets consists of whole buckets. It calls observe in the state that it summarizes, with stateMutex held.
+func (x *blockIndex) summarizeBuckets(buckets HashRange, observe func()) (summary Summary, _ error) {
 	x.summaries.loadMutex.Lock()
 	defer x.summaries.loadMutex.Unlock()
 	x.stateMutex.Lock()
 	defer x.stateMutex.Unlock()
-	groupIndex := buckets.First >> groupShift
-	if x.summaries.groups[groupIndex] == nil {
-		if err := x.loadSummaryGroup(groupIndex); err != nil {
-			x.summaries.groups[groupIndex] = nil
-			return err
+	for index := buckets.First >> groupShift; index <= buckets.Last>>groupShift; index++ {
+		if x.summaries.groups[index] != nil {
+			continue
+		}
+		if err := x.loadSummaryGroup(index); err != nil {
+			x.summaries.groups[index] = nil
+			return Summary{}, err
 		}
 	}
-	for _, bucket := range x.summaries.groups[groupIndex][getBucketIndex(buckets.First) : getBucketIndex(buckets.Last)+1] {
-		summary.Add(bucket)
+	for index := buckets.First >> groupShift; index <= buckets.Last>>groupShift; index++ {
+		group, first, last := x.summaries.groups[index], max(buckets.First, index<<groupShift), min(buckets.Last, index<<groupShift|groupMask)
+		if last-first == groupMask {
+			summary.Add(group.total)
+			continue
+		}
+		for _, bucket := range group.buckets[getBucketIndex(first) : getBucketIndex(last)+1] {
+			summary.Add(bucket)
+		}
 	}
-	return nil
+	observe()
+	return summary, nil
 }
 
 // loadSummaryGroup is called with stateMutex held, and releases it during the
@@ -119,17 +150,18 @@ func (x *blockIndex) loadSummaryGroup(groupIndex uint64) error {
 		return err
 	}
 	group, scanned := new(summaryGroup), new(summaryGroup)
-	x.summaries.groups[groupIndex] = group
+	x.summaries.groups[groupIndex], x.summaries.loadingGroup = group, group
 	x.stateMutex.Unlock()
 	err = x.consumeCursor(cursor, func(entry indexEntry) bool {
 		if x.packs.isPresent(&entry) {
-			scanned[getBucketIndex(GetPrefix(entry.Hash))].Add(SummarizeEntry(entry.Entry))
+			scanned.addDelta(getBucketIndex(GetPrefix(entry.Hash)), SummarizeEntry(entry.Entry))
 		}
 		return true
 	})
 	x.stateMutex.Lock()
-	for i := range group {
-		group[i].Add(scanned[i])
+	x.summaries.loadingGroup = nil
+	for i, bucket := range &scanned.buckets {
+		group.addDelta(uint64(i), bucket)
 	}
 	return err
 }

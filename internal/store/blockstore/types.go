@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
@@ -47,6 +48,8 @@ type Config struct {
 	CheckpointChangeCount int
 	// Scheduler, if set, paces the background work.
 	Scheduler *scheduling.Scheduler
+	// GetClusterVersion selects the format of new checkpoints. The default is version.MaxCluster.
+	GetClusterVersion func() version.Cluster
 	// OnLoss is called after the store discarded copies or found them unreadable, with a range that
 	// contains their hashes. It must not block.
 	OnLoss     func(HashRange)

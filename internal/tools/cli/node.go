@@ -78,7 +78,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` for this node's data")
 	flags.StringArrayVar(&options.ExtraDisks, "extra-disk", nil, "`DIR` on a further disk for the block pool; may be repeated")
 	addRateFlag(command, &options.RepairBitsPerSecond, "repair-rate", "",
-		"limit of repair and rebalancing into this node while it serves I/O (default: 400Mbit)")
+		"limit of repair and rebalancing into this node while it serves I/O; per source for a new node (default: 400Mbit)")
 	addSizeFlag(command, &options.CapacityBytes, "capacity", "", "limit of the block pool on this node (default: the free space)")
 	addSizeFlag(command, &options.MemoryLimitBytes, "memory-limit", "",
 		"limit of buffers and caches together, without the hash index (default: 1GiB, or less in a cgroup; or VARVE_MEMORY_LIMIT)")

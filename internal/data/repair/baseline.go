@@ -1,0 +1,178 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/store/blockstore"
+)
+
+// A baseline is a set of roots, after whose read every node has completed its pending handoffs, and then every node has raised its serial.
+// So each block of those roots is on its three owners, unless one starts with an outdated serial. Crashes can have cost only newer blocks.
+// That ends with a change of the table or of the GC revision, a certain loss, or a catalog restore. The last two delete the baseline.
+
+const (
+	baselineKey = "newest"
+	// DefaultBaselineBlockCount is the default of Config.BaselineBlockCount. A walk of that many blocks per node takes seconds.
+	DefaultBaselineBlockCount = 1 << 17
+	// A valid baseline is renewed after baselineIntervalPerNode times the node count, because each costs a catalog write per node.
+	baselineIntervalPerNode = time.Second
+	minBaselineInterval     = 20 * time.Second
+	baselinePollInterval    = 5 * time.Second
+	// baselineConcurrency bounds the burst of catalog writes.
+	baselineConcurrency = 32
+	// These keep the record below 4 MiB. The roots that it omits are walked in full.
+	maxBaselineVolumeCount, maxBaselineRootCount = 1 << 15, 1 << 17
+)
+
+var (
+	raiseSerialMethod   = transport.Method{Code: 0x0309, Lane: transport.LaneRead, Name: "repair.raise_serial"}
+	finishBacklogMethod = transport.Method{Code: 0x030a, Lane: transport.LaneRead, Name: "repair.finish_backlog"}
+)
+
+// baseline has no root with imports, because a hydration stores old blocks.
+type baseline struct {
+	TableVersion id.TableVersion
+	GCRevision   id.Revision
+	// VolumeRoots has the root of each volume and standby.
+	VolumeRoots map[id.Volume]block.Hash
+	// OtherRoots has the sorted prefixes of the roots of snapshots and pins.
+	OtherRoots []uint64
+}
+
+func openBaselines(metadata *catalog.Catalog) *catalog.Collection[baseline] {
+	return catalog.NewCollection[baseline](metadata, "repair-baseline")
+}
+
+func (b *baseline) addRoots(roots catalog.Roots) {
+	b.VolumeRoots = map[id.Volume]block.Hash{}
+	for _, reference := range listRootReferences(roots) {
+		switch {
+		case reference.hasImports:
+		case (reference.Snapshot == nil && reference.Pin == nil || reference.hasFeed()) && b.VolumeRoots[reference.Volume].IsZero():
+			if len(b.VolumeRoots) < maxBaselineVolumeCount {
+				b.VolumeRoots[reference.Volume] = reference.root
+			}
+		default:
+			b.OtherRoots = append(b.OtherRoots, blockstore.GetPrefix(reference.root))
+		}
+	}
+	slices.Sort(b.OtherRoots)
+	b.OtherRoots = slices.Compact(b.OtherRoots)
+	b.OtherRoots = b.OtherRoots[:min(len(b.OtherRoots), maxBaselineRootCount)]
+}
+
+// selectChanges removes the references that b covers, and gives the others their base. b may be nil.
+func (b *baseline) selectChanges(references []rootReference) (changed []rootReference) {
+	if b == nil {
+		return references
+	}
+	for _, reference := range references {
+		_, isKnown := slices.BinarySearch(b.OtherRoots, blockstore.GetPrefix(reference.root))
+		if reference.Base = b.VolumeRoots[reference.Volume]; !isKnown && reference.root != reference.Base {
+			changed = append(changed, reference)
+		}
+	}
+	return changed
+}
+
+// readBaseline returns nil if there is no valid one.
+func (s *Service) readBaseline(ctx context.Context) (*baseline, error) {
+	record, err := openBaselines(s.config.Catalog).Get(ctx, baselineKey)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return nil, nil
+	}
+	gcRevision, gcErr := s.config.Catalog.GetGCRevision(ctx)
+	if err := errors.Join(err, gcErr); err != nil || record.Value.GCRevision != gcRevision || record.Value.TableVersion != s.config.Tables.GetTable().Version {
+		return nil, err
+	}
+	return &record.Value, nil
+}
+
+// maintainBaseline works only on the resolver of a large pool without unresolved losses or former holders.
+func (s *Service) maintainBaseline(ctx context.Context) error {
+	var last baseline
+	var lastLossRevision id.Revision
+	var renewalTime time.Time
+	for retry.Sleep(ctx, baselinePollInterval) == nil {
+		current, losses := s.backlog.getView(), s.diskLosses.getSet()
+		if current == nil || current.members.SelectOwner(resolverKey) != s.self || current.members.GetClusterVersion() < version.Cluster3 ||
+			len(losses.nodes) > 0 || current.table.CountFormerHolders() > 0 || slices.ContainsFunc(current.nodes, holder.isDown) ||
+			s.config.Store.GetUsage().BlockCount < s.config.BaselineBlockCount {
+			continue
+		}
+		gcRevision, err := s.config.Catalog.GetGCRevision(ctx)
+		next := baseline{TableVersion: current.table.Version, GCRevision: gcRevision}
+		if next.TableVersion != last.TableVersion || next.GCRevision != last.GCRevision || losses.revision != lastLossRevision {
+			last, renewalTime, lastLossRevision = next, time.Time{}, losses.revision
+		}
+		if err != nil || time.Now().Before(renewalTime) {
+			continue
+		}
+		renewalTime = time.Now().Add(max(time.Duration(len(current.nodes))*baselineIntervalPerNode, minBaselineInterval))
+		if err := s.renewBaseline(ctx, current, &next, last, losses.revision); err == nil {
+			last = next
+		} else if renewalTime = time.Now().Add(minBaselineInterval); ctx.Err() == nil {
+			s.config.Logger.Info("the baseline for the check after crashes was not renewed", "error", err)
+		}
+	}
+	return nil
+}
+
+// renewBaseline adds the roots to next, and stores it unless it equals last. It fails if the record of losses has changed after lossRevision.
+func (s *Service) renewBaseline(ctx context.Context, current *view, next *baseline, last baseline, lossRevision id.Revision) error {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	roots, err := s.config.Catalog.ListRoots(ctx)
+	if next.addRoots(roots); err != nil || reflect.DeepEqual(*next, last) {
+		return err
+	}
+	for _, method := range []transport.Method{finishBacklogMethod, raiseSerialMethod} {
+		err := runConcurrently(ctx, len(current.nodes), baselineConcurrency, func(ctx context.Context, index int) error {
+			_, err := callWhileStoreIsUp[struct{}](ctx, s, current.nodes[index].name, method, struct{}{})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	// A node records any loss from before its start ahead of its first serial. A later crash leaves the baseline valid.
+	losses, err := s.diskLosses.fetchSet(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = s.config.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		listed, _, err := s.diskLosses.records.Read(tx, diskLossKey)
+		if err == nil && (losses.revision != lossRevision || listed.Revision != losses.listRevision) {
+			err = errors.New("a node has crashed or lost copies meanwhile")
+		}
+		if err != nil {
+			return err
+		}
+		return openBaselines(s.config.Catalog).Write(tx, baselineKey, *next)
+	})
+	return err
+}
+
+func (s *Service) handleRaiseSerial(ctx context.Context, _ id.Node, _ struct{}) (struct{}, error) {
+	return struct{}{}, s.InvalidateDiskImages(ctx)
+}
+
+// handleFinishBacklog returns once each partition that is pending now has had a successful task.
+func (s *Service) handleFinishBacklog(ctx context.Context, _ id.Node, _ struct{}) (_ struct{}, err error) {
+	ctx, cancel := context.WithTimeout(ctx, serialRequestTimeout)
+	defer cancel()
+	for err = s.backlog.requirePending(); err == nil && s.backlog.hasUncomparedPartition(); {
+		err = retry.Sleep(ctx, backlogPollInterval)
+	}
+	return struct{}{}, err
+}

@@ -1,0 +1,112 @@
+package blockstore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/base/block"
+)
+
+// A group keeps max(minRecentCount, its blocks / recentShareDivisor) changes, and up to a quarter more.
+// That is ten minutes of a week's history, and 0.06 bytes per copy.
+const (
+	minRecentCount     = 1024
+	recentShareDivisor = 1024
+	recentSlackDivisor = 4
+)
+
+// recentChanges has, for each group of the summaries, the results of the last puts, stamp raises and deletions, oldest first.
+// The result of a deletion has only its hash. It is a hint: only equal summaries prove that nothing else differs.
+type recentChanges [groupCount][]Entry
+
+// recordChange requires stateMutex.
+func (x *blockIndex) recordChange(result Entry) {
+	index := GetPrefix(result.Hash) >> groupShift
+	group := x.recent[index]
+	if len(group) == cap(group) && len(group) >= minRecentCount {
+		keptCount := max(minRecentCount, int(x.summaries.countBlocks(index)/recentShareDivisor))
+		group = append(make([]Entry, 0, keptCount+keptCount/recentSlackDivisor), group[max(len(group)-keptCount, 0):]...)
+	}
+	x.recent[index] = append(group, result)
+}
+
+func (r HashRange) contains(hash block.Hash) bool {
+	return r.First <= GetPrefix(hash) && GetPrefix(hash) <= r.Last
+}
+
+// collectNewest returns the current state of the hashes of about the last count changes in hashRange.
+func (r *recentChanges) collectNewest(hashRange HashRange, count int) (newest map[block.Hash]Entry, hasMore bool) {
+	newest = map[block.Hash]Entry{}
+	groups := r[hashRange.First>>groupShift : hashRange.Last>>groupShift+1]
+	for _, group := range groups {
+		limit := len(newest) + (count+len(groups)-1)/len(groups)
+		for _, change := range slices.Backward(group) {
+			if !hashRange.contains(change.Hash) {
+				continue
+			}
+			if len(newest) >= limit {
+				hasMore = true
+				break
+			}
+			if _, isSuperseded := newest[change.Hash]; !isSuperseded {
+				newest[change.Hash] = change
+			}
+		}
+	}
+	return newest, hasMore
+}
+
+// Window describes a range by the entries of some of its hashes, and a summary of the rest.
+type Window struct {
+	// Entries has a StoredSize of zero for an absent block.
+	Entries map[block.Hash]Entry
+	Others  Summary
+	// HasMore means that the store remembers older changes.
+	HasMore bool
+}
+
+// ReadWindow returns the Window of the last changeCount changes in hashRange and of hashes. Only the
+// present blocks of hashes that are not among those changes cost disk I/O. hashRange must consist of whole buckets.
+func (s *Store) ReadWindow(hashRange HashRange, changeCount int, hashes []block.Hash) (window Window, err error) {
+	if hashRange.First > hashRange.Last || hashRange.First&bucketMask != 0 || hashRange.Last&bucketMask != bucketMask {
+		return window, fmt.Errorf("range %#x to %#x is not aligned to the top 16 bits", hashRange.First, hashRange.Last)
+	}
+	e, err := s.acquireEngine()
+	if err != nil {
+		return window, err
+	}
+	defer e.release()
+	readChanges := func() { window.Entries, window.HasMore = e.index.recent.collectNewest(hashRange, changeCount) }
+	if window.Others, err = e.index.summarizeBuckets(hashRange, readChanges); err != nil {
+		return window, err
+	}
+	older := slices.DeleteFunc(slices.Clone(hashes), func(hash block.Hash) bool {
+		_, isRecent := window.Entries[hash]
+		return isRecent || !hashRange.contains(hash)
+	})
+	if len(older) > 0 {
+		found, err := e.index.findEntries(older)
+		if err != nil {
+			return window, err
+		}
+		known := window.Entries
+		for i := range found {
+			if e.packs.isPresent(&found[i]) {
+				known[older[i]] = found[i].Entry
+			}
+		}
+		// The changes during the lookups are the newest ones, and replace their results.
+		if window.Others, err = e.index.summarizeBuckets(hashRange, readChanges); err != nil {
+			return window, err
+		}
+		maps.Copy(known, window.Entries)
+		window.Entries = known
+	}
+	for _, entry := range window.Entries {
+		if entry.StoredSize != 0 {
+			window.Others.Add(SummarizeEntry(entry).negate())
+		}
+	}
+	return window, nil
+}
