@@ -28,10 +28,18 @@ func TestCompactLeavesToleratedGarbageOnBusyNode(t *testing.T) {
 		}
 		require.Positive(t, measureGarbageAfterDrop(blocks[:10]))
 		require.LessOrEqual(t, measureGarbageAfterDrop(blocks[10:250]), store.GetUsage().FileBytes/toleratedGarbageDivisor)
+		hasCheapPack := func() bool {
+			return slices.ContainsFunc(store.engine.index.listPackUsage(), packUsage.isCheapToRewrite)
+		}
+		droppedCount := 250
+		for ; !hasCheapPack(); droppedCount++ {
+			measureGarbageAfterDrop(blocks[droppedCount:][:1])
+		}
 		stopRequests()
 		time.Sleep(time.Second)
-		require.Zero(t, measureGarbageAfterDrop(blocks[250:260]))
-		require.NoError(t, checkBlocks(store, blocks[260:], 1))
+		measureGarbageAfterDrop(nil)
+		require.False(t, hasCheapPack())
+		require.NoError(t, checkBlocks(store, blocks[droppedCount:], 1))
 	})
 }
 

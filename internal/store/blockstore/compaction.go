@@ -15,12 +15,8 @@ import (
 )
 
 const (
-	// toleratedGarbageDivisor lets ReclaimSpace leave 1/8 of the remaining pack bytes as garbage.
-	toleratedGarbageDivisor = 8
 	// reclaimDelay collects the drops of a handoff before packs are rewritten.
 	reclaimDelay = time.Minute
-	// maxSmallPackCount is the number of packs below a quarter of the smallest pack limit above which they are merged.
-	maxSmallPackCount = 16
 )
 
 var errPackNotRemoved = errors.New("a pack was not removed")
@@ -40,62 +36,36 @@ type compactor struct {
 	deletionSignal chan struct{}
 }
 
-// Compact is ReclaimSpace, and then rewrites the other packs that contain garbage, the active
+// Compact is ReclaimSpace, and then rewrites the other packs of which a third is garbage, the active
 // one included, for as long as the node is idle. It returns when that space is back with the file system.
 func (s *Store) Compact(ctx context.Context) error {
 	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		if err := e.compactor.reclaimSpace(task); err != nil || !e.config.Scheduler.IsIdle() {
-			return err
-		}
-		if err := e.compactor.compactPacks(task, 0, e.config.Scheduler.IsIdle); err != nil {
+		if err := e.compactor.compactWhileIdle(task); err != nil || !e.config.Scheduler.IsIdle() {
 			return err
 		}
 		return e.checkpoints.mergeIndex(task)
 	})
 }
 
-// EraseGarbage rewrites every pack that contains garbage, also on a busy node. After it has
-// succeeded, no file of the store has the content of a block that was deleted before the call.
-func (s *Store) EraseGarbage(ctx context.Context) error {
-	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		e.checkpoints.barrier.Lock()
-		usages := e.index.listPackUsage()
-		e.checkpoints.barrier.Unlock()
-		if err := e.compactor.compactPacks(task, 0, func() bool { return true }); err != nil {
-			return err
-		}
-		for _, usage := range usages {
-			if usage.garbageBytes > 0 && e.packs.getPack(usage.pack.id) != nil {
-				cause := errCopyUnreadable
-				if e.reserves.holdsLastReserve(usage.pack) {
-					cause = ErrFull
-				}
-				return fmt.Errorf("%w: %s was not rewritten", cause, usage.pack.getPath())
-			}
-		}
-		for _, d := range s.disks {
-			if !slices.Contains(e.disks.readable, d) {
-				return fmt.Errorf("%w: %s", errDiskUnreadable, d.directory)
-			}
-		}
-		return e.checkpoints.mergeIndex(task)
-	})
-}
-
-// ReclaimSpace rewrites the emptiest packs until the garbage is at most an
+// ReclaimSpace rewrites packs until the garbage is at most an
 // eighth of the packs, and at most the space that is available.
 func (s *Store) ReclaimSpace(ctx context.Context) error {
 	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error { return e.compactor.reclaimSpace(task) })
 }
 
 func (c *compactor) reclaimSpace(task *backgroundTask) error {
-	var liveBytes uint64
-	for _, usage := range c.index.listPackUsage() {
-		liveBytes += usage.size - usage.garbageBytes
-	}
-	tolerated := min(liveBytes/(toleratedGarbageDivisor-1), c.space.getAvailableBytes(c.space.limits.reserveBytes))
-	return c.compactPacks(task, tolerated, func() bool { return true })
+	availableBytes := c.space.getAvailableBytes(c.space.limits.reserveBytes)
+	return c.compactPacks(task, func(usages []packUsage) []*pack { return selectExcessGarbage(usages, availableBytes) }, alwaysContinue)
 }
+
+func (c *compactor) compactWhileIdle(task *backgroundTask) error {
+	if err := c.reclaimSpace(task); err != nil || !c.config.Scheduler.IsIdle() {
+		return err
+	}
+	return c.compactPacks(task, selectMatching(packUsage.isCheapToRewrite), c.config.Scheduler.IsIdle)
+}
+
+func alwaysContinue() bool { return true }
 
 // runCompactions purges the packs that recovery found missing or truncated, and reclaims the space of dropped blocks.
 func (c *compactor) runCompactions() {
@@ -116,19 +86,19 @@ func (c *compactor) runCompactions() {
 }
 
 // compactPacks calls shouldContinue before each pack.
-func (c *compactor) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
+func (c *compactor) compactPacks(task *backgroundTask, selectForGarbage packSelector, shouldContinue func() bool) error {
 	if c.reserves.compactionLock.Acquire(task.ctx, 1) != nil {
 		return context.Cause(task.ctx)
 	}
 	defer notify.Send(c.reserves.resizeSignal)
 	defer c.reserves.compactionLock.Release(1)
-	return c.reserves.retryWithReserveFiles(func() error { return c.rewritePacks(task, toleratedGarbageBytes, shouldContinue) })
+	return c.reserves.retryWithReserveFiles(func() error { return c.rewritePacks(task, selectForGarbage, shouldContinue) })
 }
 
-func (c *compactor) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
+func (c *compactor) rewritePacks(task *backgroundTask, selectForGarbage packSelector, shouldContinue func() bool) error {
 	// The barrier keeps records that the index does not have yet from counting as garbage.
 	c.checkpoints.barrier.Lock()
-	selected := c.appenders.sealPacks(c.selectPacks(toleratedGarbageBytes))
+	selected := c.appenders.sealPacks(c.selectPacks(selectForGarbage))
 	c.checkpoints.barrier.Unlock()
 
 	var emptied, damaged []*pack
@@ -149,7 +119,7 @@ func (c *compactor) rewritePacks(task *backgroundTask, toleratedGarbageBytes uin
 			emptied, copiedBytes = nil, 0
 		}
 		if liveBytes > 0 && p.disk != nil {
-			if _, err := c.packs.visitRecords(task, p, c.relocateRecords); err != nil {
+			if _, err := c.packs.visitRecords(task, p, p.size.Load(), c.relocateRecords); err != nil {
 				return errors.Join(err, c.removePacks(task, emptied))
 			}
 		}
@@ -159,7 +129,7 @@ func (c *compactor) rewritePacks(task *backgroundTask, toleratedGarbageBytes uin
 			damaged = append(damaged, p)
 		}
 	}
-	if err := c.scrubber.resolveReferences(task, damaged, nil, new(ScrubResult)); err != nil {
+	if err := c.resolveDamagedPacks(task, damaged); err != nil {
 		return err
 	}
 	// The remaining copies gave an I/O error. A later compaction relocates them, unless repair has replaced them.
@@ -167,34 +137,15 @@ func (c *compactor) rewritePacks(task *backgroundTask, toleratedGarbageBytes uin
 	return cmp.Or(c.removePacks(task, append(emptied, damaged...)), removalError)
 }
 
-// selectPacks returns the packs to rewrite: the emptiest first, then small, missing and truncated ones.
-func (c *compactor) selectPacks(toleratedGarbageBytes uint64) (selected []*pack) {
-	usages := c.index.listPackUsage()
-	var garbageBytes uint64
-	for _, usage := range usages {
-		garbageBytes += usage.garbageBytes
-	}
-	getGarbageShare := func(u packUsage) float64 { return float64(u.garbageBytes+1) / float64(u.size+1) }
-	slices.SortStableFunc(usages, func(a, b packUsage) int { return cmp.Compare(getGarbageShare(b), getGarbageShare(a)) })
-	var small []*pack
-	for _, usage := range usages {
-		switch {
-		case garbageBytes > toleratedGarbageBytes || usage.live.BlockCount == 0:
-			selected = append(selected, usage.pack)
-			garbageBytes -= usage.garbageBytes
-		case usage.size < min(minPackBytes, c.space.limits.packBytes)/4:
-			small = append(small, usage.pack)
+// resolveDamagedPacks discards the corrupt copies that relocateRecords has left.
+func (c *compactor) resolveDamagedPacks(task *backgroundTask, damaged []*pack) error {
+	unresolved, result := unresolvedPacks{}, new(ScrubResult)
+	for _, p := range damaged {
+		if err := c.scrubber.inspectDamagedPack(task, p, unresolved, result); err != nil {
+			return err
 		}
 	}
-	if len(small) > maxSmallPackCount {
-		selected = append(selected, small...)
-	}
-	for identifier := range c.packs.truncatedSizes {
-		if p := c.packs.getPack(identifier); p != nil && !slices.Contains(selected, p) {
-			selected = append(selected, p)
-		}
-	}
-	return slices.DeleteFunc(selected, func(p *pack) bool { return c.packs.skippedSectors[p] != 0 && c.packs.checkAbsence() != nil })
+	return c.scrubber.resolveReferences(task, unresolved, result)
 }
 
 // relocateRecords copies the intact records that the index references to an

@@ -18,3 +18,8 @@ func TestSeededDefectsAreDetected(t *testing.T) {
 		})
 	}
 }
+
+func TestSeededDefectsOverwriteReferencedRecords(t *testing.T) {
+	defect.Enable(t, defect.RemovePackBeforeCheckpoint)
+	require.Error(t, losePowerDuringErasure(t))
+}

@@ -55,6 +55,9 @@ func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generat
 }
 
 func (u *entryUpdater) dropBatch(limits []Entry) (dropped Totals, err error) {
+	if len(limits) == 0 {
+		return dropped, nil
+	}
 	hashes := collectHashes(limits, func(entry *Entry) block.Hash { return entry.Hash })
 	err = u.updateEntries(hashes, func(current []indexEntry) error {
 		var selected []indexEntry

@@ -127,7 +127,7 @@ func TestReadOnlyDiskDoesNotStopTheCompactionOfOthers(t *testing.T) {
 		return nil
 	})
 	dropBlocks(t, store, blocks, 1)
-	require.ErrorIs(t, store.Compact(t.Context()), unix.EROFS)
+	require.ErrorIs(t, rewriteAllGarbage(t.Context(), store), unix.EROFS)
 	require.Zero(t, getPackFileBytes(t, fs, "/disk0"))
 }
 

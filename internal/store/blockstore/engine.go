@@ -25,6 +25,7 @@ type engine struct {
 	reader      *copyReader
 	scrubber    *scrubber
 	compactor   *compactor
+	eraser      *eraser
 }
 
 func newEngine(s *Store) *engine {
@@ -43,12 +44,13 @@ func newEngine(s *Store) *engine {
 		hashLocks: hashLocks{lastHolders: map[uint64]chan struct{}{}}, discardLog: rate.Sometimes{First: 10, Interval: time.Second},
 	}
 	reader := &copyReader{lifecycle: l, disks: disks, packs: packs, index: index, updater: updater, unreadable: &s.unreadable}
-	scrubber := &scrubber{lifecycle: l, packs: packs, reserves: reserves, index: index, updater: updater, reader: reader}
+	scrubber := &scrubber{lifecycle: l, packs: packs, index: index, checkpoints: checkpoints, updater: updater, reader: reader}
 	compactor := &compactor{
 		lifecycle: l, packs: packs, space: space, reserves: reserves, index: index, checkpoints: checkpoints,
 		appenders: appenders, updater: updater, scrubber: scrubber, deletionSignal: newSignal(),
 	}
-	return &engine{l, disks, packs, space, reserves, index, checkpoints, appenders, updater, reader, scrubber, compactor}
+	eraser := &eraser{lifecycle: l, packs: packs, reserves: reserves, index: index, checkpoints: checkpoints, compactor: compactor}
+	return &engine{l, disks, packs, space, reserves, index, checkpoints, appenders, updater, reader, scrubber, compactor, eraser}
 }
 
 func newSignal() chan struct{} { return make(chan struct{}, 1) }

@@ -54,7 +54,7 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 		mutex.Unlock()
 		_, err := store.Sweep(t.Context(), AllHashes, stamp, markNothing)
 		require.NoError(t, err)
-		require.NoError(t, store.Compact(t.Context()))
+		require.NoError(t, rewriteAllGarbage(t.Context(), store))
 	}
 	rebuildIndex(t, store)
 	require.NoError(t, store.Close())
@@ -91,7 +91,9 @@ func TestCorruptRecordIsDiscardedAndReported(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, ScrubResult{VerifiedCount: 99, CorruptCount: 1}, result)
 		},
-		"compact": func(t *testing.T, store *Store, _ block.Block) { require.NoError(t, store.Compact(t.Context())) },
+		"compact": func(t *testing.T, store *Store, _ block.Block) {
+			require.NoError(t, rewriteAllGarbage(t.Context(), store))
+		},
 		"rebuild": func(t *testing.T, store *Store, _ block.Block) { rebuildIndex(t, store) },
 	}
 	for name, detect := range detectors {
@@ -137,7 +139,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 	store, blocks := openStore(t, makeConfig(fs)), makeBlocks(0, 200)
 	putBlocks(t, store, blocks, 1)
 	putBlocks(t, store, blocks, 4)
-	require.NoError(t, store.Compact(t.Context()))
+	require.NoError(t, rewriteAllGarbage(t.Context(), store))
 	require.NoError(t, store.Close())
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, path := range listFiles(t, fs, "/disk0/index", "") {
@@ -173,7 +175,7 @@ func TestMissingAndTruncatedPacksLoseOnlyTheirBlocks(t *testing.T) {
 	require.EqualValues(t, len(blocks)-len(missing), summary.Count)
 	require.NoError(t, checkBlocks(store, blocks[:8], 1))
 	putBlocks(t, store, missing[10:], 1)
-	require.NoError(t, store.Compact(t.Context()))
+	require.NoError(t, rewriteAllGarbage(t.Context(), store))
 	require.Equal(t, missing[:10], listMissing(t, store, blocks, 1))
 	requireConsistentCounters(t, store)
 }
@@ -247,7 +249,7 @@ func checkOneFailedDisk(t *testing.T, failedIndex int) {
 	}
 	repaired := slices.Concat(missing[:20], makeBlocks(1000, 100))
 	putBlocks(t, store, repaired, 2)
-	require.NoError(t, store.Compact(t.Context()))
+	require.NoError(t, rewriteAllGarbage(t.Context(), store))
 	requireConsistentCounters(t, store)
 	require.NoError(t, store.Close())
 	require.Positive(t, lossCount.Load())
@@ -349,10 +351,10 @@ func TestIndexOutOfSpaceKeepsReadsWorking(t *testing.T) {
 		return nil
 	})
 	dropBlocks(t, store, blocks[:90], 1)
-	require.ErrorIs(t, store.Compact(t.Context()), ErrFull)
+	require.ErrorIs(t, rewriteAllGarbage(t.Context(), store), ErrFull)
 	require.NoError(t, checkBlocks(store, blocks[90:], 1))
 	injector.setFunction(nil)
-	require.Eventually(t, func() bool { return store.Compact(t.Context()) == nil }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return rewriteAllGarbage(t.Context(), store) == nil }, testTimeout, pollInterval)
 	require.Zero(t, store.GetUsage().GarbageBytes)
 }
 

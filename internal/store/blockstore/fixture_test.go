@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
@@ -226,4 +228,20 @@ func rebuildIndex(t testingT, store *Store) {
 
 func (r HashRange) containsHash(hash block.Hash) bool {
 	return r.First <= GetPrefix(hash) && GetPrefix(hash) <= r.Last
+}
+
+// rewriteAllGarbage is Compact for every pack with garbage, however little.
+func rewriteAllGarbage(ctx context.Context, store *Store) error {
+	return store.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
+		if err := e.compactor.compactPacks(task, selectMatching(func(u packUsage) bool { return u.garbageBytes > 0 }), alwaysContinue); err != nil {
+			return err
+		}
+		return e.checkpoints.mergeIndex(task)
+	})
+}
+
+func readCounter(counter prometheus.Counter) float64 {
+	var metric dto.Metric
+	_ = counter.Write(&metric) // It fails only for an exemplar.
+	return metric.GetCounter().GetValue()
 }

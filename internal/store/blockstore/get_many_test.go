@@ -161,7 +161,7 @@ func TestDirectReadsAreCorrectWhileCompactionRemovesTheirPack(t *testing.T) {
 		file, err := vfs.Default.Open(p.getPath())
 		require.NoError(t, err)
 		compacted := make(chan error, 1)
-		go func() { compacted <- store.Compact(t.Context()) }()
+		go func() { compacted <- rewriteAllGarbage(t.Context(), store) }()
 		var reads sync.WaitGroup
 		for len(compacted) == 0 {
 			fileio.EvictRange(file, 0, 0)

@@ -184,6 +184,17 @@ func (x *blockIndex) deleteEntries(entries []indexEntry) (deleted Totals) {
 	return deleted
 }
 
+// findReferencing returns the entry of each record. It is the zero value unless it references that record.
+func (x *blockIndex) findReferencing(records []scannedRecord) ([]indexEntry, error) {
+	entries, err := x.findEntries(collectHashes(records, func(r *scannedRecord) block.Hash { return r.hash }))
+	for i := range entries {
+		if entries[i].location != records[i].location {
+			entries[i] = indexEntry{}
+		}
+	}
+	return entries, err
+}
+
 func (x *blockIndex) getLiveTotals(p *pack) Totals {
 	x.stateMutex.Lock()
 	defer x.stateMutex.Unlock()

@@ -11,7 +11,7 @@ import (
 const metricPrefix = "varve_blockstore_"
 
 type metrics struct {
-	gets, storedBlocks, deduplicatedBlocks, relocatedBlocks, writtenBytes, recoveries prometheus.Counter
+	gets, storedBlocks, deduplicatedBlocks, relocatedBlocks, writtenBytes, erasedBytes, recoveries prometheus.Counter
 
 	commitSeconds prometheus.Histogram
 	// missingCopyCount counts the discarded copies that belong to no disk.
@@ -55,6 +55,7 @@ func newMetrics(registerer prometheus.Registerer, missingDiskCount int, getUsage
 		deduplicatedBlocks: newCounter("deduplicated_blocks_total", "Blocks that a put found intact."),
 		relocatedBlocks:    newCounter("relocated_blocks_total", "Blocks that compaction copied."),
 		writtenBytes:       newCounter("written_bytes_total", "Bytes appended to packs."),
+		erasedBytes:        newCounter("erased_bytes_total", "Bytes of deleted blocks that an erasure overwrote."),
 		recoveries:         newCounter("recoveries_total", "Recoveries from a disk or index failure at run time."),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "commit_seconds", Help: "Time to write and sync one commit group.",

@@ -36,6 +36,8 @@ type pack struct {
 	size atomic.Uint32
 	// allocatedBytes is the size up to which a former spare pack grows without free space.
 	allocatedBytes atomic.Uint64
+	// erasedGarbageBytes is the garbage of the pack when all of it was last overwritten. A new engine reads the pack again.
+	erasedGarbageBytes atomic.Uint64
 	// isObsolete is set before the store removes the file.
 	isObsolete atomic.Bool
 

@@ -33,7 +33,7 @@ func TestCorruptLabelIsRepairedBeforeLaterRebuild(t *testing.T) {
 	putBlocks(t, store, blocks, 1)
 	store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 	putBlocks(t, store, blocks, 7)
-	require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
+	require.NoError(t, rewriteAllGarbage(t.Context(), store)) // Removes the pack of stamp records.
 	require.NoError(t, store.Close())
 	flipBit(t, fs, "/disk0/"+labelName, 12)
 	require.NoError(t, openStore(t, makeConfig(fs)).Close())
@@ -68,7 +68,7 @@ func TestCompactionKeepsBlocksWhenReadsLackMemory(t *testing.T) {
 		}
 		return nil
 	})
-	err := store.Compact(t.Context())
+	err := rewriteAllGarbage(t.Context(), store)
 	injector.setFunction(nil)
 	require.Zero(t, len(listMissing(t, store, blocks[1:], 1)))
 	require.ErrorIs(t, err, unix.ENOMEM)
@@ -88,7 +88,7 @@ func TestInterruptedRebuildStillRaisesStamps(t *testing.T) {
 	putBlocks(t, store, blocks, 1)
 	store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 	putBlocks(t, store, blocks, 7)
-	require.NoError(t, errors.Join(store.Compact(t.Context()), store.Close(), fs.RemoveAll("/disk0/"+indexName)))
+	require.NoError(t, errors.Join(rewriteAllGarbage(t.Context(), store), store.Close(), fs.RemoveAll("/disk0/"+indexName)))
 
 	var injector faultInjector
 	images := make(chan *vfs.MemFS, 1000)

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
@@ -92,4 +93,19 @@ func (d *disk) removeReserveFile() error {
 	d.reservedBytes = 0
 	// A journaling file system reuses the space only after a commit.
 	return fileio.SyncDirectory(d.fs, d.directory)
+}
+
+// runOnPack calls run unless p was removed, and keeps it from being removed meanwhile.
+func (k *reserveKeeper) runOnPack(task *backgroundTask, p *pack, run func() error) error {
+	if k.compactionLock.Acquire(task.ctx, 1) != nil {
+		return context.Cause(task.ctx)
+	}
+	defer k.compactionLock.Release(1)
+	if p.disk == nil || k.packs.getPack(p.id) != p {
+		return nil
+	}
+	// Without direct I/O, a scan would otherwise read the page cache, and displace the index from it.
+	fileio.EvictRange(p.file, 0, 0)
+	defer fileio.EvictRange(p.file, 0, 0)
+	return run()
 }

@@ -38,7 +38,7 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 	defect.RebuildLowersStamps: func(t *testing.T, _ *vfs.MemFS, store *Store, blocks []block.Block) error {
 		store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 		putBlocks(t, store, blocks, 7)
-		require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
+		require.NoError(t, rewriteAllGarbage(t.Context(), store)) // Removes the pack of stamp records.
 		rebuildIndex(t, store)
 		return checkBlocks(store, blocks, 7)
 	},
@@ -50,7 +50,7 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 		injector.setFunction(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt { // The first read is the index read of the get.
 				injector.setFunction(nil)
-				require.NoError(t, store.Compact(t.Context()))
+				require.NoError(t, rewriteAllGarbage(t.Context(), store))
 			}
 			return nil
 		})
@@ -60,7 +60,7 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 	defect.RemovePackBeforeCheckpoint: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {
 		store.engine.appenders.sealPacks(store.engine.packs.listPacks())
 		putBlocks(t, store, blocks, 7)
-		require.NoError(t, store.Compact(t.Context()))
+		require.NoError(t, rewriteAllGarbage(t.Context(), store))
 		return checkBlocks(openAfterPowerLoss(t, fs), blocks, 7)
 	},
 }

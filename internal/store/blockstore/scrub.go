@@ -6,17 +6,16 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 // scrubber verifies packs, and replaces the records that a rebuild of the index would not find.
 type scrubber struct {
 	*lifecycle
-	packs    *packSet
-	reserves *reserveKeeper
-	index    *blockIndex
-	updater  *entryUpdater
-	reader   *copyReader
+	packs       *packSet
+	index       *blockIndex
+	checkpoints *checkpointer
+	updater     *entryUpdater
+	reader      *copyReader
 }
 
 // Scrub reads every pack sequentially from the disk, verifies each block
@@ -44,18 +43,13 @@ func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result
 		e.checkpoints.barrier.Unlock()
 		// In a fixed order, a node that restarts often would never reach the last packs.
 		rand.Shuffle(len(packs), func(i, j int) { packs[i], packs[j] = packs[j], packs[i] })
-		var damaged []*pack
-		scannedPages := map[packID][]uint32{}
+		unresolved := unresolvedPacks{}
 		for _, p := range packs {
-			pageOffsets, isDamaged, err := e.scrubber.scrubPack(task, p, &result)
-			if err != nil {
+			if err := e.reserves.runOnPack(task, p, func() error { return e.scrubber.scrubPack(task, p, unresolved, &result) }); err != nil {
 				return err
 			}
-			if isDamaged {
-				damaged, scannedPages[p.id] = append(damaged, p), pageOffsets
-			}
 		}
-		return e.scrubber.resolveReferences(task, damaged, scannedPages, &result)
+		return e.scrubber.resolveReferences(task, unresolved, &result)
 	})
 	if err == nil {
 		s.unreadable.scrubbedOverflowCount.Store(overflowCount)
@@ -63,62 +57,15 @@ func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result
 	return result, err
 }
 
-// resolveReferences verifies every copy that the index has in damaged packs. It writes a new record for
-// each intact page that scannedPages lacks, because a rebuild of the index would not find it.
-func (s *scrubber) resolveReferences(task *backgroundTask, damaged []*pack, scannedPages map[packID][]uint32, result *ScrubResult) error {
-	getHash := func(entry *indexEntry) block.Hash { return entry.Hash }
-	return s.index.visitReferences(task, damaged, func(entries []indexEntry) error {
-		if err := s.discardCorruptCopies(collectHashes(entries, getHash), result); err != nil {
-			return err
-		}
-		return s.relocatePages(collectHashes(slices.DeleteFunc(entries, func(entry indexEntry) bool {
-			_, isScanned := slices.BinarySearch(scannedPages[entry.location.pack], entry.location.offset)
-			return isScanned || !entry.location.isPage
-		}), getHash))
-	})
-}
-
-// relocatePages is relocateRecords for blocks that only the index describes.
-func (s *scrubber) relocatePages(hashes []block.Hash) error {
-	if len(hashes) == 0 {
-		return nil
-	}
-	return s.updater.updateEntries(hashes, func(current []indexEntry) error {
-		var records []record
-		var changes []indexChange
-		_ = s.reader.visitPayloads(current, func(index int, payload block.Encoded) error { // It returns only errors of this function.
-			if entry := current[index]; payload != nil && verifyPayload(entry.Hash, payload) == nil {
-				records, changes = append(records, newRecord(entry.Hash, entry.Stamp, slices.Clone(payload))), append(changes, indexChange{entry, entry})
-			}
-			return nil
-		})
-		return s.updater.commitChanges(records, changes, compactionAccess)
-	})
-}
-
-// scrubPack returns the offsets of the pages in the runs of p, and whether it has bytes that it cannot attribute to a hash.
-func (s *scrubber) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (pageOffsets []uint32, isDamaged bool, err error) {
-	if s.reserves.compactionLock.Acquire(task.ctx, 1) != nil {
-		return nil, false, context.Cause(task.ctx)
-	}
-	defer s.reserves.compactionLock.Release(1)
-	if p.disk == nil || s.packs.getPack(p.id) != p {
-		return nil, false, nil
-	}
+func (s *scrubber) scrubPack(task *backgroundTask, p *pack, unresolved unresolvedPacks, result *ScrubResult) error {
 	// The open descriptor would hide the deletion of the file until the next start.
 	if _, err := p.disk.fs.Stat(p.getPath()); err != nil {
 		s.fail(err)
-		return nil, false, context.Cause(s.lifetime)
+		return context.Cause(s.lifetime)
 	}
-	// Without direct I/O, a scrub would otherwise verify the page cache, and displace the index from it.
-	fileio.EvictRange(p.file, 0, 0)
-	defer fileio.EvictRange(p.file, 0, 0)
-	isDamaged, err = s.packs.visitRecords(task, p, func(records []scannedRecord) error {
+	hasSkipped, err := s.packs.visitRecords(task, p, p.size.Load(), func(records []scannedRecord) error {
 		var suspected []block.Hash
 		for i := range records {
-			if records[i].location.isPage {
-				pageOffsets = append(pageOffsets, records[i].location.offset)
-			}
 			switch r := &records[i]; {
 			case len(r.payload) == 0:
 			case r.isPayloadIntact() && verifyPayload(r.hash, r.payload) == nil:
@@ -129,7 +76,10 @@ func (s *scrubber) scrubPack(task *backgroundTask, p *pack, result *ScrubResult)
 		}
 		return s.discardCorruptCopies(suspected, result)
 	})
-	return pageOffsets, isDamaged, err
+	if err != nil || !hasSkipped {
+		return err
+	}
+	return s.inspectDamagedPack(task, p, unresolved, result)
 }
 
 // discardCorruptCopies verifies the copies that the index references for hashes, and discards the corrupt ones together.

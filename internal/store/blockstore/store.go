@@ -11,9 +11,9 @@
 //     stamp rises to the highest one that the store has ever acknowledged.
 //   - A put that deduplicates has read and checked the stored copy.
 //   - A put, a delete and a relocation of the same hash exclude each other.
-//   - A pack is removed only after an index without references to it is durable.
+//   - A pack is removed, or a record overwritten, only after an index without references to it is durable.
 //   - A block's stamp records and replacements follow its record in the order of replay.
-//   - A pack is never written or synced again after a failed write or sync.
+//   - A pack is never appended to again after a failed write or sync.
 //   - An I/O error is neither corruption nor absence, and removes no file, until it has lasted
 //     for a timeout. Other errors, such as EMFILE, never are.
 //

@@ -51,7 +51,7 @@ func TestPutRefusesMalformedEncoding(t *testing.T) {
 	require.Zero(t, store.GetUsage().BlockCount)
 }
 
-func TestCompactReturnsAllGarbage(t *testing.T) {
+func TestRewritesReturnAllGarbage(t *testing.T) {
 	fs := vfs.NewMem()
 	store, blocks := openStore(t, makeConfig(fs)), makeBlocks(0, 500)
 	putBlocks(t, store, blocks, 1)
@@ -63,14 +63,14 @@ func TestCompactReturnsAllGarbage(t *testing.T) {
 
 	require.NoError(t, store.ReclaimSpace(t.Context()))
 	require.Less(t, store.GetUsage().GarbageBytes, swept.StoredBytes/4)
-	require.NoError(t, store.Compact(t.Context()))
+	require.NoError(t, rewriteAllGarbage(t.Context(), store))
 	usage := store.GetUsage()
 	headerBytes := usage.BlockCount*recordHeaderSize + uint64(len(listFiles(t, fs, "/disk0", ".pack")))*fileHeaderSize
 	require.Equal(t, usage.StoredBytes+headerBytes, getPackFileBytes(t, fs, "/disk0"))
 	require.NoError(t, checkBlocks(store, append(marked, blocks[:50]...), 1))
 
 	_, err = store.Sweep(t.Context(), AllHashes, 3, markNothing)
-	require.NoError(t, errors.Join(err, store.Compact(t.Context())))
+	require.NoError(t, errors.Join(err, rewriteAllGarbage(t.Context(), store)))
 	require.Empty(t, listFiles(t, fs, "/disk0", ".pack"))
 	require.Less(t, store.GetUsage().FileBytes, uint64(8<<10))
 }
@@ -181,7 +181,7 @@ func TestOperationsAndCrashesMatchModel(t *testing.T) {
 				}))
 			},
 			"compact": func(t *rapid.T) {
-				require.NoError(t, store.Compact(t.Context()))
+				require.NoError(t, rewriteAllGarbage(t.Context(), store))
 				require.Zero(t, store.GetUsage().GarbageBytes)
 			},
 			"recover": func(t *rapid.T) {
@@ -230,9 +230,9 @@ func runConcurrentWorkload(t *testing.T, store *Store) {
 		}
 		tasks.Go(func() error {
 			_, err := store.Sweep(t.Context(), AllHashes, generation, markNothing)
-			return errors.Join(err, store.Compact(t.Context()))
+			return errors.Join(err, rewriteAllGarbage(t.Context(), store))
 		})
-		tasks.Go(func() error { return store.Compact(t.Context()) })
+		tasks.Go(func() error { return rewriteAllGarbage(t.Context(), store) })
 		tasks.Go(func() error {
 			_, summaryError := store.Summarize(HashRange{Last: uint64(generation) * (AllHashes.Last / 20)})
 			_, scrubError := store.Scrub(t.Context())
@@ -309,7 +309,7 @@ func TestCompactionOnDiskFilledByAnotherProgram(t *testing.T) {
 
 	isMarked := func(hash block.Hash) bool { return hash[31]%4 == 0 }
 	_, err := store.Sweep(t.Context(), AllHashes, 2, func(entry Entry) (bool, error) { return isMarked(entry.Hash), nil })
-	require.NoError(t, errors.Join(err, store.Compact(t.Context())))
+	require.NoError(t, errors.Join(err, rewriteAllGarbage(t.Context(), store)))
 	require.Zero(t, store.GetUsage().GarbageBytes)
 	require.NoError(t, checkBlocks(store, slices.DeleteFunc(blocks, func(b block.Block) bool { return !isMarked(b.Hash) }), 1))
 }

@@ -64,10 +64,10 @@ func TestBurstOfErrorsLosesNothing(t *testing.T) {
 		_, _ = store.RaiseStamps(t.Context(), makeEntries(retained, 2))
 		_, _ = store.Scrub(t.Context())
 		_, _ = store.DropIfStampAtMost(makeEntries(garbage, 2))
-		_ = store.Compact(t.Context())
+		_ = rewriteAllGarbage(t.Context(), store)
 		injector.setFunction(nil)
 		time.Sleep(time.Minute)
-		require.NoError(t, store.Compact(t.Context()), description)
+		require.NoError(t, rewriteAllGarbage(t.Context(), store), description)
 		require.NoError(t, checkBlocks(store, retained, 1), description)
 		requireConsistentCounters(t, store)
 		return operationCount.Load() >= first
@@ -94,7 +94,7 @@ func TestUnreadableCopyIsDiscardedOnlyAfterTheTimeout(t *testing.T) {
 		injector.failReads(".pack")
 		for range 2 {
 			_, err := store.Scrub(t.Context())
-			require.NoError(t, errors.Join(err, store.Compact(t.Context())))
+			require.NoError(t, errors.Join(err, rewriteAllGarbage(t.Context(), store)))
 			require.ErrorIs(t, checkBlocks(store, blocks[:1], 1), ErrUnavailable)
 			require.Contains(t, store.ListUnreadable(), blocks[0].Hash)
 			require.ErrorIs(t, store.EraseGarbage(t.Context()), errCopyUnreadable)
