@@ -54,6 +54,8 @@ type Config struct {
 	Store    *blockstore.Store
 	Index    *timeindex.Store
 	Pool     pool.Reader
+	// Writer stores the shards of a long cycle. If it is nil, each new coordinator starts a new cycle.
+	Writer pool.Writer
 	// GetLevel returns the fill level of the pool. By default it is unknown.
 	GetLevel func() space.Level
 	// Scheduler is optional.
@@ -126,7 +128,7 @@ func (c *Collector) Run(ctx context.Context) error {
 }
 
 // Collect applies retention, runs a cycle that starts after the call, and waits
-// until the reachable nodes have compacted their packs. It starts again when the coordinator is lost.
+// until the reachable nodes have compacted their packs. After the loss of the coordinator, the next one resumes a long cycle or starts again.
 // Calls with the same non-empty identifier, on any nodes, share the cycle of the first.
 func (c *Collector) Collect(ctx context.Context, identifier RequestID) (report Report, err error) {
 	identifier = cmp.Or(identifier, RequestID(rand.Text()))

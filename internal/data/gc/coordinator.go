@@ -47,7 +47,7 @@ type coordinator struct {
 func newCoordinator(config *Config, counters *metrics) *coordinator {
 	c := &coordinator{config: config, metrics: counters, requests: newRequestTable(), cycleLock: semaphore.NewWeighted(1), cancelAutomatic: func(error) {}}
 	transport.HandleTyped(config.Endpoint, collectMethod, func(ctx context.Context, _ id.Node, identifier RequestID) (Report, error) {
-		return c.requests.runOnce(ctx, identifier, c.runRequestedCycle)
+		return c.requests.runOnce(ctx, identifier, func(ctx context.Context) (Report, error) { return c.runRequestedCycle(ctx, identifier) })
 	})
 	transport.HandleTyped(config.Endpoint, isRunningMethod, func(context.Context, id.Node, struct{}) (bool, error) {
 		return c.isRunning.Load(), nil
@@ -55,16 +55,19 @@ func newCoordinator(config *Config, counters *metrics) *coordinator {
 	return c
 }
 
-// runRequestedCycle returns the report of a cycle that started after the call. Concurrent callers share one.
-func (c *coordinator) runRequestedCycle(ctx context.Context) (Report, error) {
+// runRequestedCycle returns the report of a cycle that started after the first attempt of the request. Concurrent callers share one.
+func (c *coordinator) runRequestedCycle(ctx context.Context, identifier RequestID) (Report, error) {
 	requestNumber := c.countRequest()
 	if err := c.cycleLock.Acquire(ctx, 1); err != nil {
 		return Report{}, err
 	}
 	defer c.cycleLock.Release(1)
 	if c.servedRequestCount < requestNumber {
+		if unfinished, err := findUnfinishedCycle(ctx, c.config); err == nil && unfinished != nil && unfinished.request == identifier {
+			return c.runCycle(ctx, unfinished) // Its roots are too old for the other requests.
+		}
 		lastRequestNumber := c.countRequest()
-		report, err := c.runCycle(ctx, &cycle{config: c.config, floorDelay: requestedFloorDelay, isFullCompaction: true})
+		report, err := c.runCycle(ctx, &cycle{config: c.config, floorDelay: requestedFloorDelay, isFullCompaction: true, request: identifier})
 		if err != nil {
 			return Report{}, err
 		}
@@ -105,19 +108,49 @@ func (c *coordinator) runCycleIfDue(ctx context.Context) error {
 	c.mutex.Lock()
 	c.cancelAutomatic = cancel
 	c.mutex.Unlock()
-	isDue, err := c.isCycleDue(ctx)
-	if isDue && c.hasOtherCoordinator(ctx) && !c.hasWaitExpired(ctx) {
+	next, err := c.planAutomaticCycle(ctx)
+	if next != nil && c.hasOtherCoordinator(ctx) && !c.hasWaitExpired(ctx) {
 		return nil
 	}
 	c.waitStartTime = time.Time{}
-	if isDue && c.cycleLock.TryAcquire(1) {
+	if next != nil && c.cycleLock.TryAcquire(1) {
 		defer c.cycleLock.Release(1)
-		_, err = c.runCycle(ctx, &cycle{config: c.config, floorDelay: c.getFloorDelay()})
+		if next.isUrgent {
+			var raises sync.WaitGroup
+			raisesCtx, stopRaises := context.WithCancel(ctx)
+			raises.Go(func() {
+				c.raiseGenerations(raisesCtx, max(minGenerationInterval, c.schedule.lastDuration/generationsPerCycle))
+			})
+			defer raises.Wait()
+			defer stopRaises()
+		}
+		_, err = c.runCycle(ctx, next)
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return err
+}
+
+// raiseGenerations shortens the generations while cycles follow each other closely. A GC hold keeps all garbage from its generation on,
+// so one that is a few seconds behind would otherwise make the next cycle keep all that was written since this one began.
+func (c *coordinator) raiseGenerations(ctx context.Context, interval time.Duration) {
+	for retry.Sleep(ctx, interval) == nil {
+		if _, err := c.config.Catalog.RaiseGeneration(ctx); err != nil && ctx.Err() == nil {
+			c.config.Logger.Warn("cannot raise the GC generation", "error", err)
+		}
+	}
+}
+
+// planAutomaticCycle returns the cycle to resume or to start, or nil.
+func (c *coordinator) planAutomaticCycle(ctx context.Context) (*cycle, error) {
+	if unfinished, err := findUnfinishedCycle(ctx, c.config); err != nil || unfinished != nil {
+		return unfinished, err
+	}
+	if isDue, err := c.isCycleDue(ctx); !isDue {
+		return nil, err
+	}
+	return &cycle{config: c.config, floorDelay: c.getFloorDelay(), isUrgent: c.schedule.isUrgent}, nil
 }
 
 // hasOtherCoordinator reports whether another node that can own work answers that it runs a cycle. A new cycle

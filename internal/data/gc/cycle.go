@@ -17,35 +17,47 @@ import (
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/rpc/transport"
 )
 
 const (
-	// endTimeout bounds the attempt to free the marks. The next cycle frees those that remain.
-	endTimeout = 2 * time.Second
+	// notificationTimeout bounds the attempt to renew a session or to free its marks. The next cycle frees those that remain.
+	notificationTimeout = 2 * time.Second
 	// maxProblemCount bounds the size of a Report.
 	maxProblemCount = 32
 )
 
-// cycle is the coordinator's state of one collection. It is not stored: a new coordinator starts a new cycle.
+// cycle is the coordinator's state of one collection. A long one stores its progress, which a new coordinator resumes.
 type cycle struct {
 	config           *Config
 	floorDelay       time.Duration
 	isFullCompaction bool
+	// isUrgent means that the pool is about to fill.
+	isUrgent bool
+	// request is empty in an automatic cycle.
+	request RequestID
+	// resumedSteps replaces the steps of the first pass, unless it is nil.
+	resumedSteps []step
 
-	startTime  time.Time
-	rootGroups [][]root
-	sweepLimit id.Generation
-	erasure    erasure
+	rootGroups  [][]root
+	blockCounts map[id.Volume]int64
+	sweepLimit  id.Generation
+	erasure     erasure
+	saver       progressSaver
 
-	mutex  sync.Mutex
-	passes passPlan
+	mutex     sync.Mutex
+	startTime time.Time
+	passes    passPlan
 	// sessions has the nodes that have completed every step so far.
 	sessions map[id.Node]sessionID
 	// openSessions also has the excluded nodes.
 	openSessions map[id.Node]sessionID
-	report       Report
+	// shardStates is nil until the mark begins. shards is constant from then on.
+	shards      [][]root
+	shardStates []shardState
+	isSwept     bool
+	report      Report
 }
 
 type step func(context.Context) error
@@ -60,10 +72,8 @@ func (c *cycle) listSteps() []step {
 
 func (c *cycle) run(ctx context.Context) (Report, error) {
 	for hasPass := true; hasPass; hasPass = c.startNextPass() {
-		for _, runStep := range c.listSteps() {
-			if err := runStep(ctx); err != nil {
-				return Report{}, c.abort(ctx, err)
-			}
+		if err := c.runPass(ctx); err != nil {
+			return Report{}, c.abort(ctx, err)
 		}
 	}
 	slices.Sort(c.report.Problems)
@@ -73,12 +83,35 @@ func (c *cycle) run(ctx context.Context) (Report, error) {
 			c.report.Overhead = computeOverhead(c.config.GetLevel(), roots)
 		}
 	}
-	return c.report, saveReport(ctx, c.config.Catalog, c.report)
+	err := saveReport(ctx, c.config.Catalog, c.report)
+	if err == nil && c.saver.hasSaved {
+		err = deleteProgress(ctx, c.config.Catalog, c.report.Generation)
+	}
+	return c.report, err
 }
 
-// abort ends a failed cycle and returns the error to report.
+func (c *cycle) runPass(ctx context.Context) error {
+	steps := c.listSteps()
+	if c.resumedSteps != nil {
+		steps, c.resumedSteps = c.resumedSteps, nil
+	}
+	defer c.stopSaving()
+	for _, runStep := range steps {
+		if err := runStep(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// abort ends a failed cycle and returns the error to report. A canceled one with stored progress remains for another coordinator.
 func (c *cycle) abort(ctx context.Context, cause error) error {
-	c.endSessions(ctx)
+	if c.saver.hasSaved && ctx.Err() != nil {
+		return cause
+	}
+	if c.endSessions(ctx); c.saver.hasSaved {
+		cause = errors.Join(cause, deleteProgress(ctx, c.config.Catalog, c.report.Generation))
+	}
 	if !errors.Is(cause, ErrUnreadableIndex) {
 		return cause
 	}
@@ -114,7 +147,8 @@ func (c *cycle) readRoots(ctx context.Context) error {
 		c.startTime = time.Now()
 	}
 	roots, err := c.config.Catalog.ListRoots(ctx)
-	c.rootGroups, c.sweepLimit = groupRootsByVolume(roots), roots.GetSweepLimit(c.report.Generation)
+	c.rootGroups, c.blockCounts, c.shardStates = groupRootsByVolume(roots), estimateBlockCounts(roots), nil
+	c.sweepLimit = roots.GetSweepLimit(c.report.Generation)
 	if c.passes.isFirstPass() {
 		c.report.InputDigest = computeInputDigest(c.config, c.rootGroups)
 	}
@@ -141,6 +175,7 @@ func (c *cycle) beginSessions(ctx context.Context) error {
 	var hasTableChanged atomic.Bool
 	err = callNodes(ctx, c, func(node id.Node, _ sessionID) (sessionID, error) {
 		request := beginRequest{Generation: c.report.Generation, SweepLimit: c.sweepLimit, TableVersion: table.Version, Range: new(c.passes.getRange(node))}
+		request.SweepsOnce, request.IsUrgent = len(c.erasure.requests) == 0, c.isUrgent
 		session, err := callWhileUp[sessionID](ctx, c.config, node, beginMethod, request)
 		if errors.Is(err, pool.ErrStaleTable) {
 			hasTableChanged.Store(true)
@@ -153,81 +188,19 @@ func (c *cycle) beginSessions(ctx context.Context) error {
 	return err
 }
 
-// markShards returns nil only after every shard was walked. The shard of a lost worker goes to another one.
-func (c *cycle) markShards(ctx context.Context) error {
-	workers := c.selectWorkers()
-	shards := splitIntoShards(c.rootGroups, len(workers))
-	if len(shards) == 0 {
-		return nil
-	}
-	pending := make(chan []root, len(shards))
-	for _, shard := range shards {
-		pending <- shard
-	}
-	var markedCount atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	for worker := range workers {
-		group.Go(func() error {
-			for {
-				select {
-				case <-ctx.Done():
-					return context.Cause(ctx)
-				case shard, isOpen := <-pending:
-					if !isOpen {
-						return nil
-					}
-					if err := c.markShard(ctx, worker, shard); errors.Is(err, ErrUnreadableIndex) {
-						return err
-					} else if err != nil {
-						c.excludeNode(worker, err.Error())
-						pending <- shard
-						return nil
-					}
-					if int(markedCount.Add(1)) == len(shards) {
-						close(pending)
-					}
-				}
-			}
-		})
-	}
-	if err := group.Wait(); err != nil || int(markedCount.Load()) == len(shards) {
+func (c *cycle) sweepNodes(ctx context.Context) error {
+	if err := c.runSweeps(ctx); err != nil {
 		return err
 	}
-	return c.newNoNodeError()
+	c.mutex.Lock()
+	c.isSwept = c.passes.isLastPass()
+	c.mutex.Unlock()
+	c.saveProgressIfDue(ctx) // The sessions have the results until then.
+	c.endSessions(ctx)
+	return nil
 }
 
-// selectWorkers omits the partly connected nodes unless no other is left. They would wait for
-// index pages, and exclude each holder that they cannot reach.
-func (c *cycle) selectWorkers() map[id.Node]sessionID {
-	members, workers := c.config.Members.GetSnapshot(), c.copySessions()
-	maps.DeleteFunc(workers, func(name id.Node, _ sessionID) bool {
-		node, _ := members.GetNode(name)
-		return node.IsPartlyConnected
-	})
-	if len(workers) == 0 {
-		return c.copySessions()
-	}
-	return workers
-}
-
-func (c *cycle) markShard(ctx context.Context, worker id.Node, shard []root) error {
-	if initial, _ := c.config.Members.GetSnapshot().GetNode(worker); !initial.IsPartlyConnected {
-		isUsable := func(node membership.Node) bool { return !node.IsPartlyConnected }
-		var cancel context.CancelCauseFunc
-		ctx, cancel = membership.BindToNode(ctx, c.config.Members, worker, isUsable, fmt.Errorf("%w: node %q has restarted or cannot reach all other nodes", errInterrupted, worker))
-		defer cancel(nil)
-	}
-	response, err := callWhileUp[markResponse](ctx, c.config, worker, markMethod, markRequest{Sessions: c.copySessions(), Roots: shard})
-	for holder, cause := range response.FailedHolders {
-		if !defect.IsEnabled(defect.SweepWithIncompleteMarks) {
-			c.excludeNode(holder, cause)
-		}
-	}
-	return err
-}
-
-func (c *cycle) sweepNodes(ctx context.Context) error {
-	defer c.endSessions(ctx)
+func (c *cycle) runSweeps(ctx context.Context) error {
 	sweepNode := func(node id.Node, session sessionID) (sweepResponse, error) {
 		return callWhileUp[sweepResponse](ctx, c.config, node, sweepMethod, session)
 	}
@@ -251,24 +224,34 @@ func (c *cycle) sweepNodes(ctx context.Context) error {
 
 // endSessions frees the marks on all nodes, excluded ones too.
 func (c *cycle) endSessions(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
+	c.mutex.Lock()
+	sessions := c.openSessions
+	c.openSessions = nil
+	c.mutex.Unlock()
+	c.notifySessions(context.WithoutCancel(ctx), endMethod, sessions)
+}
+
+// notifySessions makes one attempt per session.
+func (c *cycle) notifySessions(ctx context.Context, method transport.Method, sessions map[id.Node]sessionID) {
+	ctx, cancel := context.WithTimeout(ctx, notificationTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for node, session := range c.openSessions {
+	for node, session := range sessions {
 		calls.Go(func() {
-			if _, err := callWhileUp[struct{}](ctx, c.config, node, endMethod, session); err != nil {
-				c.config.Logger.Debug("GC session stays open until the next cycle", "node", node, "error", err)
+			if _, err := callWhileUp[struct{}](ctx, c.config, node, method, session); err != nil {
+				c.config.Logger.Debug("GC session missed a call", "node", node, "method", method.Name, "error", err)
 			}
 		})
 	}
 	calls.Wait()
-	c.openSessions = nil
 }
 
 func (c *cycle) compactNodes(ctx context.Context) error {
 	isLastPass := c.passes.isLastPass()
 	request := compactRequest{IsFull: isLastPass && c.isFullCompaction, MustErase: isLastPass && len(c.erasure.requests) > 0}
+	c.mutex.Lock()
 	c.report.GarbageBytes = 0
+	c.mutex.Unlock()
 	err := callNodes(ctx, c, func(node id.Node, _ sessionID) (compactResponse, error) {
 		return callWhileUp[compactResponse](ctx, c.config, node, compactMethod, request)
 	}, func(node id.Node, response compactResponse) {
@@ -294,7 +277,9 @@ func callNodes[Response any](ctx context.Context, c *cycle, call func(id.Node, s
 	for node, session := range c.copySessions() {
 		calls.Go(func() error {
 			response, err := call(node, session)
-			if err != nil {
+			if err != nil && ctx.Err() != nil { // A resumed cycle still needs the node.
+				return nil
+			} else if err != nil {
 				c.excludeNode(node, err.Error())
 				return fmt.Errorf("no node is left in the GC cycle: node %s: %w", node, err)
 			}

@@ -51,7 +51,7 @@ func newFixtureWithOptions(t *testing.T, options pooltest.ClusterOptions, config
 		}
 		config := Config{
 			Self: node.Name, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
-			Store: node.Store, Index: timeindex.NewStore(timeindex.Config{}), Pool: node.Client,
+			Store: node.Store, Index: timeindex.NewStore(timeindex.Config{}), Pool: node.Client, Writer: node.Client,
 			FS: node.Disk, SpoolDirectory: "/marks", Interval: -1,
 		}
 		for _, modify := range configure {

@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,8 +20,9 @@ import (
 )
 
 const (
-	// markBatchCount marks are sorted and sent together. One holder's share fits in a message.
-	markBatchCount = 1 << 18
+	// The marks of a batch are sorted and sent together. Its size grows with the cluster, so that a message keeps about
+	// 5,000 marks and a node's messages depend only on its own share. One holder's part fits in a message.
+	minBatchCount, batchCountPerNode = 1 << 18, 1 << 10
 	// marksPerQuantum gives a worker a million marks per second at the floor of its class.
 	marksPerQuantum  = scheduling.QuantumBytes / 8
 	maxParallelSends = 16
@@ -34,8 +36,9 @@ type marker struct {
 	table      *placement.Table
 	sessions   map[id.Node]sessionID
 
-	isLive bool
-	batch  []mark
+	isLive     bool
+	batch      []mark
+	batchCount int
 
 	failedHoldersMutex sync.Mutex
 	failedHolders      map[id.Node]string
@@ -46,21 +49,38 @@ func (p *participant) handleMark(ctx context.Context, _ id.Node, request markReq
 	if err != nil {
 		return markResponse{}, err
 	}
-	ctx, cancel := s.bindContext(ctx)
-	defer cancel()
+	result, err := s.shardJobs.runJob(ctx, s, request.Shard, func(ctx context.Context) (markResult, error) { return p.markRoots(ctx, s, request) })
+	response := markResponse{FailedHolders: map[id.Node]string{}}
+	maps.Copy(response.FailedHolders, result.failedHolders)
+	for holder, session := range request.Sessions {
+		if err == nil && result.sessions[holder] != session && response.FailedHolders[holder] == "" {
+			response.FailedHolders[holder] = "an earlier coordinator has excluded it"
+		}
+	}
+	return response, err
+}
+
+// markResult has the sessions that acknowledged all marks of a shard, and the errors of the other holders that were to get them.
+type markResult struct {
+	sessions      map[id.Node]sessionID
+	failedHolders map[id.Node]string
+}
+
+func (p *participant) markRoots(ctx context.Context, s *session, request markRequest) (_ markResult, err error) {
 	// A newer cycle that this node has missed may have collected the roots.
-	options := pool.GetOptions{IsBackground: true, AbsenceCheck: func(ctx context.Context) bool {
+	options := pool.GetOptions{IsBackground: !s.isUrgent, AbsenceCheck: func(ctx context.Context) bool {
 		state, err := p.config.Catalog.GetGCState(ctx)
 		return err == nil && state.Floor > s.generation
 	}}
-	m := &marker{participant: p, ctx: ctx, getOptions: options, table: s.table, sessions: request.Sessions, failedHolders: map[id.Node]string{}}
+	m := &marker{participant: p, ctx: ctx, getOptions: options, table: s.table, sessions: maps.Clone(request.Sessions), failedHolders: map[id.Node]string{}}
+	m.batchCount = max(minBatchCount, len(s.table.GetNodes())*batchCountPerNode)
 	if err = m.walkRoots(request.Roots); err == nil {
 		m.sendBatch()
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	return markResponse{FailedHolders: m.failedHolders}, err
+	return markResult{m.sessions, m.failedHolders}, err
 }
 
 func (m *marker) walkRoots(roots []root) error {
@@ -94,10 +114,10 @@ func (m *marker) newWalker(imports []id.Move) *timeindex.Walker {
 }
 
 func (m *marker) addMark(hash block.Hash) {
-	if m.batch = append(m.batch, newMark(hash, m.isLive)); len(m.batch) == markBatchCount {
+	if m.batch = append(m.batch, newMark(hash, m.isLive)); len(m.batch) == m.batchCount {
 		m.sendBatch()
 	}
-	if len(m.batch)%marksPerQuantum == 0 {
+	if len(m.batch)%marksPerQuantum == 0 && m.getOptions.IsBackground {
 		_ = m.markFlow.Acquire(m.ctx, scheduling.QuantumBytes) // handleMark checks the context.
 	}
 }

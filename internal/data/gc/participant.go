@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/blockstore"
@@ -32,26 +31,13 @@ type participant struct {
 	current *session
 }
 
-// session is a node's state of one cycle. It does not survive a restart.
-type session struct {
-	id         sessionID
-	generation id.Generation
-	sweepLimit id.Generation
-	table      *placement.Table
-	marks      *spool
-	hasSwept   atomic.Bool
-
-	// lifetime ends with the session, or when its coordinator is lost.
-	lifetime context.Context
-	cancel   context.CancelCauseFunc
-}
-
 func newParticipant(config *Config, counters *metrics) *participant {
 	p := &participant{config: config, metrics: counters, markFlow: config.Scheduler.NewFlow(scheduling.ClassMaintenance)}
 	transport.HandleTyped(config.Endpoint, beginMethod, p.handleBegin)
 	transport.HandleTyped(config.Endpoint, markMethod, p.handleMark)
 	transport.HandleTyped(config.Endpoint, addMarksMethod, p.handleAddMarks)
 	transport.HandleTyped(config.Endpoint, sweepMethod, p.handleSweep)
+	transport.HandleTyped(config.Endpoint, renewMethod, p.handleRenew)
 	transport.HandleTyped(config.Endpoint, endMethod, p.handleEnd)
 	transport.HandleTyped(config.Endpoint, compactMethod, p.handleCompact)
 	return p
@@ -77,12 +63,16 @@ func (p *participant) handleBegin(ctx context.Context, coordinator id.Node, requ
 		previous.cancel(fmt.Errorf("%w: generation %d has begun", errInterrupted, request.Generation))
 	}
 	s := &session{id: sessionID(rand.Uint64() | 1), generation: request.Generation, sweepLimit: request.SweepLimit, table: table}
+	s.sweepsOnce, s.isUrgent = request.SweepsOnce, request.IsUrgent
 	s.marks = newSpool(p.config.FS, p.config.FS.PathJoin(p.config.SpoolDirectory, fmt.Sprintf("%016x", s.id)))
 	s.marks.bufferCount = cmp.Or(p.config.spoolBufferCount, s.marks.bufferCount)
 	if request.Range != nil {
 		s.marks.hashRange, s.marks.mayNarrow = *request.Range, true
 	}
-	s.lifetime, s.cancel = bindToNode(context.Background(), p.config, coordinator)
+	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
+	s.renewals = make(chan struct{}, 1)
+	coordinatorLifetime, _ := bindToNode(s.lifetime, p.config, coordinator) // It ends with the session.
+	go s.watchCoordinator(coordinatorLifetime)
 	p.current = s
 	context.AfterFunc(s.lifetime, func() { p.closeSession(s) })
 	return s.id, nil
@@ -102,19 +92,20 @@ func (p *participant) findSession(identifier sessionID) (*session, error) {
 	return s, nil
 }
 
-// bindContext returns a context that ends with ctx or with the session.
-func (s *session) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	bound, cancel := context.WithCancelCause(s.lifetime)
-	stop := context.AfterFunc(ctx, func() { cancel(fmt.Errorf("%w: %w", errInterrupted, context.Cause(ctx))) })
-	return bound, func() { stop(); cancel(nil) }
-}
-
 func (p *participant) handleAddMarks(_ context.Context, _ id.Node, request addMarksRequest) (struct{}, error) {
 	s, err := p.findSession(request.Session)
 	if err != nil {
 		return struct{}{}, err
 	}
 	return struct{}{}, s.marks.addEncoded(request.Marks)
+}
+
+func (p *participant) handleRenew(_ context.Context, _ id.Node, identifier sessionID) (struct{}, error) {
+	s, err := p.findSession(identifier)
+	if err == nil {
+		notify.Send(s.renewals)
+	}
+	return struct{}{}, err
 }
 
 func (p *participant) handleEnd(_ context.Context, _ id.Node, identifier sessionID) (struct{}, error) {

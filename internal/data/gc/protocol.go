@@ -20,6 +20,7 @@ var (
 	endMethod       = transport.Method{Code: 0x0406, Lane: transport.LaneBulk, Name: "gc.end"}
 	compactMethod   = transport.Method{Code: 0x0407, Lane: transport.LaneBulk, Name: "gc.compact"}
 	isRunningMethod = transport.Method{Code: 0x0408, Lane: transport.LaneBulk, Name: "gc.is_running"}
+	renewMethod     = transport.Method{Code: 0x0409, Lane: transport.LaneBulk, Name: "gc.renew"}
 )
 
 var (
@@ -52,6 +53,10 @@ type beginRequest struct {
 	TableVersion id.TableVersion
 	// Range has the hashes to sweep, and lets the node sweep only its beginning. Nil demands all hashes.
 	Range *blockstore.HashRange `cbor:",omitempty"`
+	// SweepsOnce makes a repeated sweep request return the result of the first.
+	SweepsOnce bool `cbor:",omitempty"`
+	// IsUrgent gives the mark the priority of a read, because the pool is about to fill.
+	IsUrgent bool `cbor:",omitempty"`
 }
 
 type sweepResponse struct {
@@ -64,6 +69,8 @@ type markRequest struct {
 	// Sessions has the worker and every node that is to receive marks.
 	Sessions map[id.Node]sessionID
 	Roots    []root
+	// Shard counts from 1. A repeated request with that number returns the result of the first. Zero has no such effect.
+	Shard int `cbor:",omitempty"`
 }
 
 type markResponse struct {

@@ -13,9 +13,6 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
-// maxShardRootCount keeps a mark request well below transport.MaxMessageSize.
-const maxShardRootCount = 8192
-
 // root is one time index to mark.
 type root struct {
 	Hash    block.Hash
@@ -63,18 +60,6 @@ func removeRepeatedRoots(group []root) []root {
 		}
 	}
 	return distinct
-}
-
-// splitIntoShards makes about one shard per worker, since every shard sends marks to every holder.
-func splitIntoShards(groups [][]root, workerCount int) (shards [][]root) {
-	assigned := make([][]root, workerCount)
-	for i, group := range groups {
-		assigned[i%workerCount] = append(assigned[i%workerCount], group...)
-	}
-	for _, roots := range assigned {
-		shards = slices.AppendSeq(shards, slices.Chunk(roots, maxShardRootCount))
-	}
-	return shards
 }
 
 // computeInputDigest changes with every event that can leave garbage on a node.

@@ -105,7 +105,8 @@ func loseMarksToOneHolder(t *testing.T) error {
 		holder.current = current
 	}
 	setSession(nil) // n3 refuses marks, as if they were lost on the way.
-	require.NoError(t, c.markShard(f.ctx, "n1", c.rootGroups[0]))
+	c.shards = c.rootGroups
+	require.NoError(t, c.markShard(f.ctx, "n1", 0))
 	setSession(begun)
 	f.runSteps(c.sweepNodes)
 	return f.checkCopies(blocks)

@@ -122,9 +122,9 @@ func FuzzDecodeMarks(f *testing.F) {
 // BenchmarkSpool measures one mark from its message to the sweep. Run it with -benchtime 50000000x.
 func BenchmarkSpool(b *testing.B) {
 	s, random := newSpool(vfs.Default, b.TempDir()), rand.New(rand.NewPCG(1, 2))
-	for remaining := b.N; remaining > 0; remaining -= markBatchCount {
+	for remaining := b.N; remaining > 0; remaining -= minBatchCount {
 		b.StopTimer()
-		encoded := encodeMarks(generateMarks(random, min(remaining, markBatchCount), 1<<64-1))
+		encoded := encodeMarks(generateMarks(random, min(remaining, minBatchCount), 1<<64-1))
 		b.StartTimer()
 		require.NoError(b, s.addEncoded(encoded))
 	}

@@ -15,13 +15,19 @@ const reportPollInterval = 5 * time.Second
 
 // handleSweep deletes this node's garbage. The coordinator names the session
 // only if it has acknowledged the marks of every shard.
-func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier sessionID) (response sweepResponse, err error) {
+func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier sessionID) (sweepResponse, error) {
 	s, err := p.findSession(identifier)
 	if err != nil {
 		return sweepResponse{}, err
 	}
-	ctx, cancel := s.bindContext(ctx)
-	defer cancel()
+	key := 0
+	if s.sweepsOnce {
+		key = 1
+	}
+	return s.sweepJobs.runJob(ctx, s, key, func(ctx context.Context) (sweepResponse, error) { return p.sweepStore(ctx, s) })
+}
+
+func (p *participant) sweepStore(ctx context.Context, s *session) (response sweepResponse, err error) {
 	if !s.hasSwept.Swap(true) {
 		go p.closeSessionAfterCycle(s)
 	}

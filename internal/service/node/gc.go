@@ -16,7 +16,7 @@ const backupWarningAge = 8 * 24 * time.Hour
 func (p *process) openCollector() (err error) {
 	p.collector, err = gc.NewCollector(gc.Config{
 		Self: p.self.Name, Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables,
-		Store: p.blocks, Index: p.index, Pool: p.pool, OpenReader: p.openImportReader, ApplyRetention: p.volumes.ApplyRetention,
+		Store: p.blocks, Index: p.index, Pool: p.pool, Writer: p.pool, OpenReader: p.openImportReader, ApplyRetention: p.volumes.ApplyRetention,
 		PublishDirectWrites: p.volumes.AdvanceGCHolds, EraseCopies: p.eraseCopies,
 		FS: p.environment.FS, SpoolDirectory: p.getDataPath("gc-marks"), Interval: p.options.GCInterval,
 		GetLevel: p.spaceAccount.GetLevel, Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
