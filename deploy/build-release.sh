@@ -36,7 +36,7 @@ build_debian_package() {
   install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/varve.service
   install -D -t "$root/usr/lib/varve" deploy/systemd/unmount-devices
   install -D -m 644 -t "$root/etc/varve" deploy/systemd/node.env
-  install -D -m 644 -t "$root/usr/share/varve" deploy/prometheus/alerts.yaml
+  install -D -m 644 -t "$root/usr/share/varve" deploy/prometheus/alerts.yaml deploy/grafana/dashboard.json
   install -D -m 644 -t "$root/usr/share/doc/varve" README.md CHANGELOG.md
   cp -r "$archive_root/docs" "$root/usr/share/doc/varve"
   install -D -t "$root/DEBIAN" deploy/debian/prerm

@@ -1,6 +1,8 @@
 package blockio
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -10,6 +12,9 @@ type Metrics struct {
 	connections prometheus.Gauge
 	errors      prometheus.Counter
 	durations   [operationCount]prometheus.Observer
+	volumes     *volumeRegistry
+	// volume is nil unless these are the metrics of OpenVolume.
+	volume *volumeSeries
 }
 
 // NewMetrics registers the server metrics. registerer may be nil.
@@ -19,6 +24,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		connections: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "varve_nbd_connections", Help: "Open NBD connections and block devices.",
 		}),
+		volumes: newVolumeRegistry(factory),
 		errors: factory.NewCounter(prometheus.CounterOpts{
 			Name: "varve_nbd_request_errors_total", Help: "Requests that received an error reply.",
 		}),
@@ -35,6 +41,15 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		metrics.durations[operation] = durations.WithLabelValues(name)
 	}
 	return metrics
+}
+
+func (m *Metrics) observeRequest(operation Operation, length uint64, duration time.Duration) {
+	seconds := duration.Seconds()
+	m.durations[operation].Observe(seconds)
+	if m.volume != nil && (operation == OperationRead || operation == OperationWrite) {
+		m.volume.durations[operation].Observe(seconds)
+		m.volume.bytes[operation].Add(float64(length))
+	}
 }
 
 // CountErrorReply counts a request that a server has refused, or that has failed.

@@ -130,7 +130,7 @@ func (r *Request) complete(payload []byte, err error) {
 		r.replier.SendResult(nil, err)
 		return
 	}
-	r.queue.config.Metrics.durations[r.Operation].Observe(time.Since(r.acceptedAt).Seconds())
+	r.queue.config.Metrics.observeRequest(r.Operation, r.Length, time.Since(r.acceptedAt))
 	r.replier.SendResult(payload, nil)
 }
 

@@ -188,7 +188,7 @@ func (s *Set) startSession(e *entry, device kernel.Device, backend blockio.Backe
 	e.stopSession()
 	withOverlay, err := e.applyOverlay(device.Label, backend)
 	if err == nil {
-		e.backend, e.session = backend, s.newSession(device, withOverlay)
+		e.backend, e.session = backend, s.newSession(device, withOverlay, e.metrics)
 	}
 	return err
 }

@@ -30,11 +30,12 @@ const resizeExitTimeout = 2 * time.Second
 // its server before the error of a stopped backend reaches the kernel.
 type session struct {
 	blockio.Backend
-	config Config
-	device kernel.Device
-	logger *slog.Logger
-	ctx    context.Context // canceled by stop
-	cancel context.CancelFunc
+	config  Config
+	metrics *blockio.Metrics
+	device  kernel.Device
+	logger  *slog.Logger
+	ctx     context.Context // canceled by stop
+	cancel  context.CancelFunc
 
 	// resizeMutex is held for writing during the resize of an unpartitioned NBD device. It precedes mutex.
 	resizeMutex  sync.RWMutex
@@ -48,10 +49,10 @@ type session struct {
 	server io.Closer
 }
 
-func (s *Set) newSession(device kernel.Device, backend blockio.Backend) *session {
+func (s *Set) newSession(device kernel.Device, backend blockio.Backend, metrics *blockio.Metrics) *session {
 	ctx, cancel := context.WithCancel(s.ctx)
 	return &session{
-		Backend: backend, config: s.config, device: device, logger: s.config.Logger.With("device", device.GetPath()), ctx: ctx, cancel: cancel,
+		Backend: backend, config: s.config, metrics: metrics, device: device, logger: s.config.Logger.With("device", device.GetPath()), ctx: ctx, cancel: cancel,
 	}
 }
 
@@ -169,7 +170,7 @@ func (s *session) createKernelDevice(ctx context.Context, source *os.File) error
 }
 
 func (s *session) startFUSEServer(connection int) error {
-	server, err := fusefile.NewServer(connection, fusefile.Config{Backend: s, Memory: s.config.Memory, Metrics: s.config.Metrics, Logger: s.logger})
+	server, err := fusefile.NewServer(connection, fusefile.Config{Backend: s, Memory: s.config.Memory, Metrics: s.metrics, Logger: s.logger})
 	if err != nil {
 		return err
 	}
@@ -221,7 +222,7 @@ func (s *session) connectNBDDevice(passSocket func(context.Context, *os.File) er
 	if s.device.IsPartitioned {
 		backend = &partitionedDisk{Backend: s, device: s.device}
 	}
-	server := nbd.NewServer(backend, nbd.Options{Logger: s.logger, Metrics: s.config.Metrics, Memory: s.config.Memory, SkipHandshake: true})
+	server := nbd.NewServer(backend, nbd.Options{Logger: s.logger, Metrics: s.metrics, Memory: s.config.Memory, SkipHandshake: true})
 	s.replaceServer(server)
 	var serving sync.WaitGroup
 	serving.Go(func() { server.ServeConnection(serverSocket) })

@@ -44,9 +44,10 @@ type Config struct {
 	HolderSocket string
 	// IsBackendStopped reports whether a request that failed with err should wait for the next backend.
 	IsBackendStopped func(err error) bool
-	Metrics          *blockio.Metrics
-	Memory           *scheduling.MemoryBudget
-	Logger           *slog.Logger
+	// GetMetrics, if set, returns the metrics of the device of a key.
+	GetMetrics func(Key) *blockio.Metrics
+	Memory     *scheduling.MemoryBudget
+	Logger     *slog.Logger
 
 	// omitsPartitions lets tests create the devices of a driver without partitions.
 	omitsPartitions bool
@@ -83,14 +84,15 @@ type entry struct {
 	device  kernel.Device   // zero if there is none
 	session *session        // nil while requests wait
 	backend blockio.Backend // that of session, without overlay
-	overlay *overlay        // nil unless session reads one
+	metrics *blockio.Metrics
+	overlay *overlay // nil unless session reads one
 }
 
 // NewSet returns the Set of config.Owner, which includes the devices of its earlier processes.
 func NewSet(config Config) *Set {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if config.Metrics == nil {
-		config.Metrics = blockio.NewMetrics(nil)
+	if config.GetMetrics == nil {
+		config.GetMetrics = func(Key) *blockio.Metrics { return blockio.NewMetrics(nil) }
 	}
 	if config.Memory == nil {
 		config.Memory = scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil)
@@ -129,6 +131,7 @@ func (s *Set) attachEntry(
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.metrics = s.config.GetMetrics(key)
 	if err = cmp.Or(s.ctx.Err(), ctx.Err()); err == nil {
 		err = s.removeFailedDevice(e, backend)
 	}

@@ -58,11 +58,11 @@ func newSystemDeviceSet(config device.Config) DeviceSet {
 	return device.NewSet(config)
 }
 
-func (p *process) newDeviceSet(metrics *blockio.Metrics) DeviceSet {
+func (p *process) newDeviceSet() DeviceSet {
 	return p.environment.NewDeviceSet(device.Config{
-
 		Owner: getDeviceOwner(p.credential.Load().identity.Issuer, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
-		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Memory: p.memory, Logger: p.logger,
+		IsBackendStopped: volume.IsBackendStopped, GetMetrics: func(key device.Key) *blockio.Metrics { return p.exporter.getMetrics(key.Attachment) },
+		Memory: p.memory, Logger: p.logger,
 	})
 }
 

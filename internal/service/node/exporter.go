@@ -31,6 +31,7 @@ type exporter struct {
 type export struct {
 	backend  volume.Backend
 	server   *nbd.Server
+	metrics  *blockio.Metrics
 	logger   *slog.Logger
 	listener net.Listener
 	// serving ends once the socket is unlinked.
@@ -70,9 +71,11 @@ func (e *exporter) exportSocket(request volume.Export, backend volume.Backend) (
 	}
 	e.removeExport(request.Attachment)
 	logger := e.logger.With("volume", request.Name)
-	server := nbd.NewServer(backend, nbd.Options{ExportName: request.Name, Logger: logger, Metrics: e.metrics, Memory: e.memory})
-	added := &export{backend: backend, server: server, logger: logger}
+	metrics := e.metrics.OpenVolume(request.Name)
+	server := nbd.NewServer(backend, nbd.Options{ExportName: request.Name, Logger: logger, Metrics: metrics, Memory: e.memory})
+	added := &export{backend: backend, server: server, metrics: metrics, logger: logger}
 	if err := e.ensureListening(request.Attachment, added); err != nil {
+		metrics.CloseVolume()
 		return volume.ExportInfo{}, err
 	}
 	e.exports[request.Attachment] = added
@@ -120,6 +123,16 @@ func (e *exporter) removeExport(attachment id.Attachment) {
 		e.logger.Warn("cannot close the NBD server", "attachment", attachment, "error", err)
 	}
 	removed.serving.Wait()
+	removed.metrics.CloseVolume()
+}
+
+func (e *exporter) getMetrics(attachment id.Attachment) *blockio.Metrics {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if exported := e.exports[attachment]; exported != nil {
+		return exported.metrics
+	}
+	return e.metrics
 }
 
 // Close ends all exports, suspends the devices and removes the directory. It is idempotent.

@@ -44,8 +44,7 @@ func (p *process) openVolumes() error {
 	if err != nil {
 		return err
 	}
-	metrics := blockio.NewMetrics(p.registry)
-	p.exporter = newExporter(socketDirectory, p.newDeviceSet(metrics), metrics, p.memory, p.logger)
+	p.exporter = newExporter(socketDirectory, p.newDeviceSet(), blockio.NewMetrics(p.registry), p.memory, p.logger)
 	p.addCleanup(p.exporter.Close)
 	p.index = timeindex.NewStore(timeindex.Config{
 		CacheBytes: p.computeCacheBytes(timeindex.DefaultCacheBytes), Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
