@@ -521,6 +521,199 @@ func (x *UndeleteSnapshotRequest) GetName() string {
 	return ""
 }
 
+// Schedule takes snapshots at offset after each multiple of interval since the Unix epoch.
+type Schedule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty selects every volume.
+	Selector string               `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
+	Interval *durationpb.Duration `protobuf:"bytes,3,opt,name=interval,proto3" json:"interval,omitempty"`
+	Offset   *durationpb.Duration `protobuf:"bytes,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Exactly one of these is not zero.
+	KeepCount uint32               `protobuf:"varint,5,opt,name=keep_count,json=keepCount,proto3" json:"keep_count,omitempty"`
+	KeepAge   *durationpb.Duration `protobuf:"bytes,6,opt,name=keep_age,json=keepAge,proto3" json:"keep_age,omitempty"`
+	// SetSchedule ignores the remaining fields.
+	NextTime *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=next_time,json=nextTime,proto3" json:"next_time,omitempty"`
+	// Empty if the last run has succeeded for all volumes.
+	Failure       string `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule) Reset() {
+	*x = Schedule{}
+	mi := &file_varve_v1_snapshot_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule) ProtoMessage() {}
+
+func (x *Schedule) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_snapshot_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
+func (*Schedule) Descriptor() ([]byte, []int) {
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Schedule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Schedule) GetSelector() string {
+	if x != nil {
+		return x.Selector
+	}
+	return ""
+}
+
+func (x *Schedule) GetInterval() *durationpb.Duration {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *Schedule) GetOffset() *durationpb.Duration {
+	if x != nil {
+		return x.Offset
+	}
+	return nil
+}
+
+func (x *Schedule) GetKeepCount() uint32 {
+	if x != nil {
+		return x.KeepCount
+	}
+	return 0
+}
+
+func (x *Schedule) GetKeepAge() *durationpb.Duration {
+	if x != nil {
+		return x.KeepAge
+	}
+	return nil
+}
+
+func (x *Schedule) GetNextTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NextTime
+	}
+	return nil
+}
+
+func (x *Schedule) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+type ListSchedulesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Schedules     []*Schedule            `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSchedulesResponse) Reset() {
+	*x = ListSchedulesResponse{}
+	mi := &file_varve_v1_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchedulesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchedulesResponse) ProtoMessage() {}
+
+func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
+func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
+type DeleteScheduleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteScheduleRequest) Reset() {
+	*x = DeleteScheduleRequest{}
+	mi := &file_varve_v1_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteScheduleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteScheduleRequest) ProtoMessage() {}
+
+func (x *DeleteScheduleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteScheduleRequest.ProtoReflect.Descriptor instead.
+func (*DeleteScheduleRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeleteScheduleRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_varve_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_varve_v1_snapshot_proto_rawDesc = "" +
@@ -562,13 +755,30 @@ const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"E\n" +
 	"\x17UndeleteSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name2\xa4\x03\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xcc\x02\n" +
+	"\bSchedule\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bselector\x18\x02 \x01(\tR\bselector\x125\n" +
+	"\binterval\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\binterval\x121\n" +
+	"\x06offset\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06offset\x12\x1d\n" +
+	"\n" +
+	"keep_count\x18\x05 \x01(\rR\tkeepCount\x124\n" +
+	"\bkeep_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\akeepAge\x127\n" +
+	"\tnext_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\bnextTime\x12\x18\n" +
+	"\afailure\x18\b \x01(\tR\afailure\"I\n" +
+	"\x15ListSchedulesResponse\x120\n" +
+	"\tschedules\x18\x01 \x03(\v2\x12.varve.v1.ScheduleR\tschedules\"+\n" +
+	"\x15DeleteScheduleRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name2\xf0\x04\n" +
 	"\x0fSnapshotService\x12E\n" +
 	"\x0eCreateSnapshot\x12\x1f.varve.v1.CreateSnapshotRequest\x1a\x12.varve.v1.Snapshot\x12b\n" +
 	"\x13CreateGroupSnapshot\x12$.varve.v1.CreateGroupSnapshotRequest\x1a%.varve.v1.CreateGroupSnapshotResponse\x12P\n" +
 	"\rListSnapshots\x12\x1e.varve.v1.ListSnapshotsRequest\x1a\x1f.varve.v1.ListSnapshotsResponse\x12I\n" +
 	"\x0eDeleteSnapshot\x12\x1f.varve.v1.DeleteSnapshotRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
-	"\x10UndeleteSnapshot\x12!.varve.v1.UndeleteSnapshotRequest\x1a\x12.varve.v1.SnapshotB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
+	"\x10UndeleteSnapshot\x12!.varve.v1.UndeleteSnapshotRequest\x1a\x12.varve.v1.Snapshot\x125\n" +
+	"\vSetSchedule\x12\x12.varve.v1.Schedule\x1a\x12.varve.v1.Schedule\x12H\n" +
+	"\rListSchedules\x12\x16.google.protobuf.Empty\x1a\x1f.varve.v1.ListSchedulesResponse\x12I\n" +
+	"\x0eDeleteSchedule\x12\x1f.varve.v1.DeleteScheduleRequest\x1a\x16.google.protobuf.EmptyB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
 
 var (
 	file_varve_v1_snapshot_proto_rawDescOnce sync.Once
@@ -582,7 +792,7 @@ func file_varve_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_varve_v1_snapshot_proto_rawDescData
 }
 
-var file_varve_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_varve_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_varve_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: varve.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: varve.v1.CreateSnapshotRequest
@@ -592,34 +802,48 @@ var file_varve_v1_snapshot_proto_goTypes = []any{
 	(*ListSnapshotsResponse)(nil),       // 5: varve.v1.ListSnapshotsResponse
 	(*DeleteSnapshotRequest)(nil),       // 6: varve.v1.DeleteSnapshotRequest
 	(*UndeleteSnapshotRequest)(nil),     // 7: varve.v1.UndeleteSnapshotRequest
-	(*timestamppb.Timestamp)(nil),       // 8: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 9: google.protobuf.Duration
-	(*Instant)(nil),                     // 10: varve.v1.Instant
-	(*emptypb.Empty)(nil),               // 11: google.protobuf.Empty
+	(*Schedule)(nil),                    // 8: varve.v1.Schedule
+	(*ListSchedulesResponse)(nil),       // 9: varve.v1.ListSchedulesResponse
+	(*DeleteScheduleRequest)(nil),       // 10: varve.v1.DeleteScheduleRequest
+	(*timestamppb.Timestamp)(nil),       // 11: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 12: google.protobuf.Duration
+	(*Instant)(nil),                     // 13: varve.v1.Instant
+	(*emptypb.Empty)(nil),               // 14: google.protobuf.Empty
 }
 var file_varve_v1_snapshot_proto_depIdxs = []int32{
-	8,  // 0: varve.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	8,  // 1: varve.v1.Snapshot.deleted_time:type_name -> google.protobuf.Timestamp
-	9,  // 2: varve.v1.Snapshot.requested_age:type_name -> google.protobuf.Duration
-	10, // 3: varve.v1.CreateSnapshotRequest.at:type_name -> varve.v1.Instant
-	10, // 4: varve.v1.CreateGroupSnapshotRequest.at:type_name -> varve.v1.Instant
+	11, // 0: varve.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	11, // 1: varve.v1.Snapshot.deleted_time:type_name -> google.protobuf.Timestamp
+	12, // 2: varve.v1.Snapshot.requested_age:type_name -> google.protobuf.Duration
+	13, // 3: varve.v1.CreateSnapshotRequest.at:type_name -> varve.v1.Instant
+	13, // 4: varve.v1.CreateGroupSnapshotRequest.at:type_name -> varve.v1.Instant
 	0,  // 5: varve.v1.CreateGroupSnapshotResponse.snapshots:type_name -> varve.v1.Snapshot
 	0,  // 6: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	1,  // 7: varve.v1.SnapshotService.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	2,  // 8: varve.v1.SnapshotService.CreateGroupSnapshot:input_type -> varve.v1.CreateGroupSnapshotRequest
-	4,  // 9: varve.v1.SnapshotService.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	6,  // 10: varve.v1.SnapshotService.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	7,  // 11: varve.v1.SnapshotService.UndeleteSnapshot:input_type -> varve.v1.UndeleteSnapshotRequest
-	0,  // 12: varve.v1.SnapshotService.CreateSnapshot:output_type -> varve.v1.Snapshot
-	3,  // 13: varve.v1.SnapshotService.CreateGroupSnapshot:output_type -> varve.v1.CreateGroupSnapshotResponse
-	5,  // 14: varve.v1.SnapshotService.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	11, // 15: varve.v1.SnapshotService.DeleteSnapshot:output_type -> google.protobuf.Empty
-	0,  // 16: varve.v1.SnapshotService.UndeleteSnapshot:output_type -> varve.v1.Snapshot
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 7: varve.v1.Schedule.interval:type_name -> google.protobuf.Duration
+	12, // 8: varve.v1.Schedule.offset:type_name -> google.protobuf.Duration
+	12, // 9: varve.v1.Schedule.keep_age:type_name -> google.protobuf.Duration
+	11, // 10: varve.v1.Schedule.next_time:type_name -> google.protobuf.Timestamp
+	8,  // 11: varve.v1.ListSchedulesResponse.schedules:type_name -> varve.v1.Schedule
+	1,  // 12: varve.v1.SnapshotService.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	2,  // 13: varve.v1.SnapshotService.CreateGroupSnapshot:input_type -> varve.v1.CreateGroupSnapshotRequest
+	4,  // 14: varve.v1.SnapshotService.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	6,  // 15: varve.v1.SnapshotService.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	7,  // 16: varve.v1.SnapshotService.UndeleteSnapshot:input_type -> varve.v1.UndeleteSnapshotRequest
+	8,  // 17: varve.v1.SnapshotService.SetSchedule:input_type -> varve.v1.Schedule
+	14, // 18: varve.v1.SnapshotService.ListSchedules:input_type -> google.protobuf.Empty
+	10, // 19: varve.v1.SnapshotService.DeleteSchedule:input_type -> varve.v1.DeleteScheduleRequest
+	0,  // 20: varve.v1.SnapshotService.CreateSnapshot:output_type -> varve.v1.Snapshot
+	3,  // 21: varve.v1.SnapshotService.CreateGroupSnapshot:output_type -> varve.v1.CreateGroupSnapshotResponse
+	5,  // 22: varve.v1.SnapshotService.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	14, // 23: varve.v1.SnapshotService.DeleteSnapshot:output_type -> google.protobuf.Empty
+	0,  // 24: varve.v1.SnapshotService.UndeleteSnapshot:output_type -> varve.v1.Snapshot
+	8,  // 25: varve.v1.SnapshotService.SetSchedule:output_type -> varve.v1.Schedule
+	9,  // 26: varve.v1.SnapshotService.ListSchedules:output_type -> varve.v1.ListSchedulesResponse
+	14, // 27: varve.v1.SnapshotService.DeleteSchedule:output_type -> google.protobuf.Empty
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_snapshot_proto_init() }
@@ -635,7 +859,7 @@ func file_varve_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_snapshot_proto_rawDesc), len(file_varve_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

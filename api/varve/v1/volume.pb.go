@@ -960,6 +960,7 @@ type Attachment struct {
 	Id string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	// The instant of a read-only view.
 	ViewTime      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=view_time,json=viewTime,proto3,oneof" json:"view_time,omitempty"`
+	Volume        string                 `protobuf:"bytes,7,opt,name=volume,proto3" json:"volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1035,13 @@ func (x *Attachment) GetViewTime() *timestamppb.Timestamp {
 		return x.ViewTime
 	}
 	return nil
+}
+
+func (x *Attachment) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
 }
 
 type DetachVolumeRequest struct {
@@ -3108,7 +3116,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"clientHost\x12@\n" +
 	"\x0etakeover_delay\x18\b \x01(\v2\x19.google.protobuf.DurationR\rtakeoverDelay\x12\x1d\n" +
 	"\n" +
-	"for_format\x18\t \x01(\bR\tforFormat\"\xd3\x01\n" +
+	"for_format\x18\t \x01(\bR\tforFormat\"\xeb\x01\n" +
 	"\n" +
 	"Attachment\x12\x17\n" +
 	"\anbd_uri\x18\x01 \x01(\tR\x06nbdUri\x12\x12\n" +
@@ -3116,7 +3124,8 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\x06device\x18\x04 \x01(\tH\x00R\x06device\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12<\n" +
-	"\tview_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampH\x01R\bviewTime\x88\x01\x01B\t\n" +
+	"\tview_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampH\x01R\bviewTime\x88\x01\x01\x12\x16\n" +
+	"\x06volume\x18\a \x01(\tR\x06volumeB\t\n" +
 	"\a_deviceB\f\n" +
 	"\n" +
 	"_view_time\"\x85\x02\n" +

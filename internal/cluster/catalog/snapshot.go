@@ -25,6 +25,15 @@ type Snapshot struct {
 	DeletedAt clock.Timestamp `cbor:",omitempty"`
 	// Group is the ID of the SnapshotGroup of a staged snapshot.
 	Group string `cbor:",omitempty"`
+	// Expiry is set if a schedule has created the snapshot.
+	Expiry *SnapshotExpiry `cbor:",omitempty"`
+}
+
+// SnapshotExpiry lets a snapshot expire once it is older than Age, and its volume has NewerCount later ones of Schedule.
+type SnapshotExpiry struct {
+	Schedule   string
+	Age        time.Duration
+	NewerCount int `cbor:",omitempty"`
 }
 
 // IsStaged reports whether the existence of the snapshot depends on its SnapshotGroup. It is a GC root and has its name in any case.

@@ -42,7 +42,7 @@ var errorCodes = []struct {
 	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
 	{codes.DataLoss, []error{pool.ErrNotFound}},
-	{codes.Unimplemented, []error{volume.ErrGroupsUnsupported}},
+	{codes.Unimplemented, []error{volume.ErrGroupsUnsupported, volume.ErrSchedulesUnsupported}},
 	{codes.Unavailable, []error{catalog.ErrUnavailable, transport.ErrUnreachable}},
 }
 

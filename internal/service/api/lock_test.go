@@ -14,7 +14,7 @@ var methodsByLockDecision = map[string]string{
 	"changes nothing": readOnlyMethods + "MapOffset GetBlock ListAuditRecords ListRevocations CheckPeer GetLastAborts",
 	"adds data or history": "CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume BeginFormat FinishFormat RestoreVolume UndeleteVolume " +
 		"CreateSnapshot CreateGroupSnapshot UndeleteSnapshot CreateBackup CreateStandby CloneStandby PromoteStandbys BeginRestorePlan Scrub",
-	"changes no root": "UpdateLabels SetWriteLimits SetMaintenance RevokeCredential SetPeer PrepareMove ClaimVolumes",
+	"changes no root": "UpdateLabels SetSchedule DeleteSchedule SetWriteLimits SetMaintenance RevokeCredential SetPeer PrepareMove ClaimVolumes",
 	"drops only what has outlasted its retention": "CollectGarbage DeleteVolume EndRestorePlan",
 	"leaves the volume or a copy in the source":   "CommitMove AbortMove RemovePeer",
 	"is refused once a catalog has existed":       "CreateCatalog",

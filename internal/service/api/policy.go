@@ -76,6 +76,9 @@ var policy = map[string]methodRule{
 	varvev1.SnapshotService_CreateSnapshot_FullMethodName:      {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.SnapshotService_CreateGroupSnapshot_FullMethodName: {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.SnapshotService_DeleteSnapshot_FullMethodName:      {roles: provisioners, isAudited: true, ordersAttempts: true},
+	varvev1.SnapshotService_ListSchedules_FullMethodName:       {roles: observers},
+	varvev1.SnapshotService_SetSchedule_FullMethodName:         {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.SnapshotService_DeleteSchedule_FullMethodName:      {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.SnapshotService_UndeleteSnapshot_FullMethodName:    {roles: operators, isAudited: true, ordersAttempts: true},
 
 	varvev1.MoveService_ListMoves_FullMethodName:     {roles: observers},

@@ -28,13 +28,13 @@ import (
 )
 
 const (
-	readOnlyMethods = "Ping GetStatus CheckStop GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings ListViews ListStandbys "
+	readOnlyMethods = "Ping GetStatus CheckStop GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListSchedules ListMoves ListPeers ListRestorePlans ListFindings ListViews ListStandbys "
 	csiMethods      = readOnlyMethods +
 		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume SetWriteLimits DeleteVolume UpdateLabels CreateSnapshot CreateGroupSnapshot DeleteSnapshot " +
 		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan CreateStandby "
 	operatorMethods = csiMethods +
 		"UndeleteVolume MapOffset SetRetention SetHold SetClusterHold CollectGarbage Scrub SetMaintenance ListAuditRecords ListRevocations " +
-		"CheckPeer GetLastAborts PrepareMove CommitMove AbortMove UndeleteSnapshot CloneStandby DeleteStandby "
+		"CheckPeer GetLastAborts PrepareMove CommitMove AbortMove UndeleteSnapshot SetSchedule DeleteSchedule CloneStandby DeleteStandby "
 )
 
 func listMethods() (methods []protoreflect.MethodDescriptor) {

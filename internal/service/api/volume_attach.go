@@ -47,7 +47,7 @@ func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.Attac
 		return nil, err
 	}
 	response := &varvev1.Attachment{
-		NbdUri: attachment.URI, Node: string(attachment.Node), Epoch: uint64(attachment.Epoch),
+		Volume: request.Name, NbdUri: attachment.URI, Node: string(attachment.Node), Epoch: uint64(attachment.Epoch),
 		Id: attachment.ID.String(), ViewTime: FormatTimestamp(attachment.Time),
 	}
 	if attachment.Device != "" {

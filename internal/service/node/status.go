@@ -262,6 +262,11 @@ func (o *observation) addVolumeStatus(status *varvev1.ClusterStatus) {
 	for _, unfinished := range o.volumes.UnfinishedRestores {
 		addFinding(&status.Warnings, "a %v", unfinished)
 	}
+	for _, schedule := range o.volumes.Schedules {
+		if schedule.Failure != "" {
+			addFinding(&status.Warnings, "the last run of schedule %s has failed: %s", schedule.Name, strings.ReplaceAll(schedule.Failure, "\n", "; "))
+		}
+	}
 	addLockStatus(status, o.volumes.Lock)
 	if o.volumes.ClusterHold {
 		addFinding(&status.Warnings, "the cluster is on hold, so no history expires; end that with `varve cluster hold --release`")

@@ -84,6 +84,7 @@ func newRootCommand(app *application) *cobra.Command {
 	root.AddCommand(
 		newVolumeCommand(app),
 		newSnapshotCommand(app),
+		newScheduleCommand(app),
 		newStandbyCommand(app),
 		newBlockCommand(app),
 		newClusterCommand(app),

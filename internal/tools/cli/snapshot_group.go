@@ -19,12 +19,9 @@ import (
 const snapshotConcurrency = 32
 
 func (app *application) createGroupSnapshot(ctx context.Context, cluster *client.Client, selector, name string, at units.Instant) error {
-	volumes, err := cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{Selector: selector})
+	volumes, err := listSelectedVolumes(ctx, cluster, selector)
 	if err != nil {
 		return err
-	}
-	if len(volumes) == 0 {
-		return newNoMatchError(selector)
 	}
 	if err := checkGroupCurrent(ctx, cluster, volumes, name, at); err != nil {
 		return err

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -144,44 +142,6 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 				volume.Name, formatTime(volume.DeletedTime), volume.Name)
 		}
 		return volume, err
-	})
-	return command
-}
-
-func newVolumeCloneCommand(app *application) *cobra.Command {
-	command := &cobra.Command{
-		Use:     "clone SOURCE NAME",
-		Short:   "Create a writable copy of a volume at any instant",
-		Long:    "Create a writable copy of a volume at any instant. The source keeps running, and no data is copied.\n\n" + timeHelp,
-		Example: `  varve volume clone orders orders-check --at "15m ago"`,
-		Args:    acceptNames(cobra.ExactArgs(2)),
-	}
-	request := &varvev1.CloneVolumeRequest{}
-	var at units.Instant
-	var retention time.Duration
-	addInstantFlag(command, &at, "at", "instant to copy (default: the present)")
-	addRetentionFlag(command, &retention, "retention", "", "retention of the copy (default: that of SOURCE)")
-	addLabelFlag(command, &request.Labels)
-	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (_ *varvev1.Volume, err error) {
-		request.Source, request.Name = arguments[0], arguments[1]
-		if command.Flags().Changed("retention") {
-			request.Retention = durationpb.New(retention)
-		}
-		existing, err := cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: request.Name})
-		if err != nil && status.Code(err) != codes.NotFound {
-			return nil, err
-		}
-		if existing.GetDeletedTime() != nil {
-			existing = nil // The cluster refuses the name, and says how to free it.
-		}
-		subject := fmt.Sprintf("clone %q", request.Name)
-		if err := checkCopiesCurrent(ctx, cluster, at, existingCopy{source: request.Source, subject: subject, time: existing.GetSourceInstant().GetTime()}); err != nil {
-			return nil, err
-		}
-		if request.At, err = app.resolveCopyInstant(ctx, cluster, at, subject, existing.GetSourceInstant()); err != nil {
-			return nil, err
-		}
-		return cluster.CloneVolume(ctx, request)
 	})
 	return command
 }

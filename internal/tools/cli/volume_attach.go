@@ -14,17 +14,19 @@ import (
 )
 
 func newVolumeAttachCommand(app *application) *cobra.Command {
+	var selector string
 	command := &cobra.Command{
 		Use:   "attach NAME",
 		Short: "Make a node the only writer and export the volume over NBD",
 		Long: `Make a node the only writer and export the volume over NBD, on a Unix socket of
-that node. With --at, export a read-only view of the past beside the writer.
+that node. With --at, export a read-only view of the past beside the writer. With --selector
+instead of NAME, all selected volumes get a view of that instant, and the JSON output is an array.
 
 ` + timeHelp,
 		Example: `  varve volume attach orders
   varve volume attach orders --node a-3 --force
   varve volume attach orders --at "1h ago"`,
-		Args: acceptNames(cobra.ExactArgs(1)),
+		Args: acceptNamesOrGroup(1, &selector),
 	}
 	request := &varvev1.AttachVolumeRequest{}
 	var at units.Instant
@@ -32,15 +34,19 @@ that node. With --at, export a read-only view of the past beside the writer.
 	command.Flags().BoolVar(&request.Force, "force", false, "take over from a live, paused, unreachable or dead writer")
 	command.Flags().BoolVar(&request.Device, "device", false, "also create a Linux block device")
 	addInstantFlag(command, &at, "at", "export this instant read-only")
+	command.Flags().StringVarP(&selector, "selector", "l", "", selectorUsage)
 	command.MarkFlagsMutuallyExclusive("at", "force")
 	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) (err error) {
-		request.Name = arguments[0]
 		if request.ClientHost, err = os.Hostname(); err != nil {
 			return err
 		}
 		if request.At, err = app.resolveAndReportInstant(ctx, cluster, at); err != nil {
 			return err
 		}
+		if selector != "" {
+			return app.attachSelectedViews(ctx, cluster, selector, request)
+		}
+		request.Name = arguments[0]
 		attachment, err := cluster.AttachVolume(ctx, request)
 		if err != nil {
 			return err

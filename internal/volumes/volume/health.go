@@ -26,6 +26,7 @@ type Health struct {
 	Problems []Problem
 	// UnfinishedRestores describes each restore that has left its volumes at two instants, and a catalog restore that nodes have not reached.
 	UnfinishedRestores []error
+	Schedules          []Schedule
 	// Records has all volumes, also the deleted ones.
 	Records []catalog.Volume
 }
@@ -48,10 +49,14 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 	if err != nil {
 		return Health{}, err
 	}
+	schedules, err := m.ListSchedules(ctx)
+	if err != nil {
+		return Health{}, err
+	}
 	volumes, err := m.config.Catalog.ListVolumes(ctx)
 	members := m.config.Members.GetSnapshot()
 	health := Health{AttachmentCounts: map[id.Node]int{}, UsageByName: map[string]Usage{}, ClusterHold: state.Hold, UnfinishedRestores: checkRestorePlans(plans, volumes)}
-	health.Records, health.Lock = volumes, describeLock(state)
+	health.Records, health.Lock, health.Schedules = volumes, describeLock(state), schedules
 	for _, volume := range volumes {
 		health.UsageByName[volume.Name] = m.getUsage(volume)
 		if volume.DeletedAt == 0 {

@@ -50,6 +50,7 @@ type maintainer struct {
 	flusher    *Flusher
 	views      *Views
 	snapshots  *Snapshots
+	schedules  *Schedules
 	trimmer    *Trimmer
 	usage      *usageMeter
 
@@ -117,10 +118,13 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 	if err == nil && time.Since(t.snapshotScanTime) >= snapshotScanInterval {
 		t.snapshotScanTime = time.Now()
 		t.tasks.Go(func() {
-			t.logFailure(ctx, t.snapshots.expireSnapshots(ctx, volumes, state), "cannot expire deleted snapshots")
+			t.logFailure(ctx, t.snapshots.expireSnapshots(ctx, volumes, state), "cannot expire snapshots")
 			t.logFailure(ctx, t.config.Catalog.ExpireAttempts(ctx, state.ConfirmedTime), "cannot expire the records of repeated requests")
 		})
 	}
+	t.logFailure(ctx, t.schedules.startDueSchedules(ctx, t.config.Clock.ReadInterval().Earliest, func(run func() error) {
+		t.tasks.Go(func() { t.logFailure(ctx, run(), "cannot run a snapshot schedule") })
+	}), "cannot read the snapshot schedules")
 	for _, volume := range volumes {
 		horizon := state.GetVolumeHorizon(volume)
 		trimDelay := min(volume.Retention/trimDelayDivisor, maxTrimDelay)

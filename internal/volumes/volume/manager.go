@@ -53,6 +53,7 @@ type Manager struct {
 	*Lifecycle
 	*Settings
 	*Snapshots
+	*Schedules
 	*HistoryReader
 	*Restorer
 	*Trimmer
@@ -102,6 +103,7 @@ func NewManager(options Config) *Manager {
 	m.Snapshots = &Snapshots{
 		config: config, destage: service, retention: retentionClock, registry: m.Registry, plans: m.RestorePlans, pins: pins, lifecycle: m.Lifecycle,
 	}
+	m.Schedules = newSchedules(config, m.Snapshots)
 	m.HistoryReader = &HistoryReader{config: config, destage: service, pins: pins}
 	m.Restorer = &Restorer{config: config, destage: service, registry: m.Registry, plans: m.RestorePlans, pins: pins, fencer: m.Fencer}
 	m.Trimmer = &Trimmer{
@@ -110,7 +112,7 @@ func NewManager(options Config) *Manager {
 	}
 	m.maintainer = &maintainer{
 		config: config, retention: retentionClock, logFailure: tasks.logFailure, epochs: m.Epochs, flusher: m.Flusher, views: m.Views,
-		snapshots: m.Snapshots, trimmer: m.Trimmer, usage: &usageMeter{config: config, destage: service},
+		snapshots: m.Snapshots, schedules: m.Schedules, trimmer: m.Trimmer, usage: &usageMeter{config: config, destage: service},
 		recoveries: newTaskQueue(recoveryConcurrency), trims: newTaskQueue(trimConcurrency), measurements: newTaskQueue(measurementConcurrency),
 	}
 

@@ -31,18 +31,19 @@ type Snapshots struct {
 // own root and record, so their number does not affect the volume. If the snapshot exists
 // and at is its instant, CreateSnapshot returns the existing one. For the present, checkCopyCurrent decides.
 func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant, options ...catalog.Option) (Snapshot, error) {
-	return s.createSnapshot(ctx, "", volumeName, name, at, options...)
+	return s.createSnapshot(ctx, catalog.Snapshot{Name: name}, volumeName, at, options...)
 }
 
-// createSnapshot only stages the snapshot if groupID is set.
-func (s *Snapshots) createSnapshot(ctx context.Context, groupID, volumeName, name string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
+// createSnapshot takes Name, Group and Expiry from template. With a Group, it only stages the snapshot.
+func (s *Snapshots) createSnapshot(ctx context.Context, template catalog.Snapshot, volumeName string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
+	name := template.Name
 	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
 		return Snapshot{}, err
 	}
 	err = s.pins.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
 		snapshot := catalog.Snapshot{Volume: source.volume.ID, Name: name, Time: source.time, SizeBytes: view.SizeBytes(), Imports: source.pin.Imports}
 		snapshot.RequestedAge, snapshot.RequestHash = at.Age, catalog.GetAttempt(ctx).HashRequest()
-		snapshot.Group = groupID
+		snapshot.Group, snapshot.Expiry = template.Group, template.Expiry
 		change := timeindex.Change{Time: source.time, RestoreTo: view}
 		err := s.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 			snapshot.Root = root

@@ -133,7 +133,7 @@ func (s *Snapshots) removeSnapshot(ctx context.Context, volume catalog.Volume, n
 }
 
 // expireSnapshots destroys the soft-deleted snapshots of volumes whose retention, and any unlock delay, has elapsed since the deletion,
-// and the staged ones of aborted groups.
+// the scheduled ones that have expired, and the staged ones of aborted groups.
 func (s *Snapshots) expireSnapshots(ctx context.Context, volumes []catalog.Volume, state retention.State) error {
 	if err := s.registry.finishAbandonedGroups(ctx); err != nil {
 		return err
@@ -142,17 +142,18 @@ func (s *Snapshots) expireSnapshots(ctx context.Context, volumes []catalog.Volum
 	if err != nil {
 		return err
 	}
-	deleted := map[id.Volume][]catalog.Snapshot{}
+	byVolume := map[id.Volume][]catalog.Snapshot{}
 	for _, snapshot := range snapshots {
-		if snapshot.DeletedAt != 0 {
-			deleted[snapshot.Volume] = append(deleted[snapshot.Volume], snapshot)
-		}
+		byVolume[snapshot.Volume] = append(byVolume[snapshot.Volume], snapshot)
 	}
 	return runForEach(volumes, func(volume catalog.Volume) error {
-		for _, snapshot := range deleted[volume.ID] {
-			if snapshot.DeletedAt >= min(state.GetVolumeHorizon(volume), state.GetLockHorizon()) {
-				continue
+		expired := selectExpiredSnapshots(volume, byVolume[volume.ID], state.GetHorizon)
+		for _, snapshot := range byVolume[volume.ID] {
+			if snapshot.DeletedAt != 0 && snapshot.DeletedAt < min(state.GetVolumeHorizon(volume), state.GetLockHorizon()) {
+				expired = append(expired, snapshot)
 			}
+		}
+		for _, snapshot := range expired {
 			if err := s.expireSnapshot(ctx, volume, snapshot); err != nil {
 				return fmt.Errorf("snapshot %q of volume %q: %w", snapshot.Name, volume.Name, err)
 			}
@@ -171,12 +172,15 @@ func (s *Snapshots) expireSnapshot(ctx context.Context, volume catalog.Volume, s
 	}
 	err := s.removeSnapshot(ctx, volume, snapshot.Name,
 		s.retention.RequireState(func(state retention.State) error { return checkUnchanged(snapshot.DeletedAt < state.GetLockHorizon()) }),
-		catalog.RequireSnapshotState(snapshot, func(current catalog.Snapshot) error { return checkUnchanged(current.DeletedAt == snapshot.DeletedAt) }),
+		catalog.RequireSnapshotState(snapshot, func(current catalog.Snapshot) error {
+			return checkUnchanged(current.DeletedAt == snapshot.DeletedAt && current.Time == snapshot.Time && (current.Expiry == nil) == (snapshot.Expiry == nil))
+		}),
+		s.plans.requireSnapshotOutsidePlans(ctx, volume, snapshot.Name),
 		catalog.RequireVolume(volume, func(current catalog.Volume) error {
 			return checkUnchanged(current.Retention == volume.Retention && current.Leaving == 0)
 		}))
 	translateError(&err)
-	if errors.Is(err, ErrHeld) || errors.Is(err, ErrPreconditionFailed) {
+	if errors.Is(err, ErrHeld) || errors.Is(err, ErrRestoreUnfinished) || errors.Is(err, ErrPreconditionFailed) {
 		return nil
 	}
 	return err

@@ -127,7 +127,7 @@ func (s *Snapshots) stageSnapshots(ctx context.Context, groupID string, volumes 
 	for index, volume := range volumes {
 		slots.StartOperation(group, func() (err error) {
 			if err = ctx.Err(); err == nil {
-				snapshots[index], err = s.createSnapshot(ctx, groupID, volume.Name, name, at, catalog.RequireSnapshotGroup(groupID))
+				snapshots[index], err = s.createSnapshot(ctx, catalog.Snapshot{Name: name, Group: groupID}, volume.Name, at, catalog.RequireSnapshotGroup(groupID))
 			}
 			return err
 		})
