@@ -1,8 +1,8 @@
 package fileio
 
 import (
+	"container/list"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 )
@@ -16,34 +16,60 @@ type StallDetector struct {
 	OnChange func(directory string, isStalled bool)
 
 	mutex sync.Mutex
-	// stalledDirectories has one element for each stalled operation.
-	stalledDirectories []string
+	// operations has each running *trackedOperation, oldest first. The stalled ones are a prefix.
+	operations list.List
+	// isCheckScheduled is true while an operation is not stalled. A timer for each operation would cost more than a cached read.
+	isCheckScheduled bool
+}
+
+type trackedOperation struct {
+	directory string
+	deadline  time.Time
+	// reported is nil until the operation stalls, and is closed after the call of OnChange.
+	reported chan struct{}
 }
 
 // TrackOperation makes GetError name directory from StallTimeout after the call until endOperation.
 func (d *StallDetector) TrackOperation(directory string) (endOperation func()) {
-	recorded := make(chan struct{})
-	timer := time.AfterFunc(StallTimeout, func() {
-		d.setStalled(directory, true)
-		close(recorded)
-	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	element := d.operations.PushBack(&trackedOperation{directory: directory, deadline: time.Now().Add(StallTimeout)})
+	if !d.isCheckScheduled {
+		d.isCheckScheduled = true
+		time.AfterFunc(StallTimeout, d.reportStalls)
+	}
 	return func() {
-		if !timer.Stop() {
-			<-recorded
-			d.setStalled(directory, false)
+		d.mutex.Lock()
+		reported := d.operations.Remove(element).(*trackedOperation).reported
+		d.mutex.Unlock()
+		if reported != nil {
+			<-reported
+			d.reportChange(directory, false)
 		}
 	}
 }
 
-func (d *StallDetector) setStalled(directory string, isStalled bool) {
+func (d *StallDetector) reportStalls() {
+	var stalled []*trackedOperation
 	d.mutex.Lock()
-	if isStalled {
-		d.stalledDirectories = append(d.stalledDirectories, directory)
-	} else {
-		index := slices.Index(d.stalledDirectories, directory)
-		d.stalledDirectories = slices.Delete(d.stalledDirectories, index, index+1)
+	d.isCheckScheduled = false
+	for element := d.operations.Front(); element != nil && !d.isCheckScheduled; element = element.Next() {
+		tracked := element.Value.(*trackedOperation)
+		if remaining := time.Until(tracked.deadline); remaining > 0 {
+			d.isCheckScheduled = true
+			time.AfterFunc(remaining, d.reportStalls)
+		} else if tracked.reported == nil {
+			tracked.reported, stalled = make(chan struct{}), append(stalled, tracked)
+		}
 	}
 	d.mutex.Unlock()
+	for _, tracked := range stalled {
+		d.reportChange(tracked.directory, true)
+		close(tracked.reported)
+	}
+}
+
+func (d *StallDetector) reportChange(directory string, isStalled bool) {
 	if d.OnChange != nil {
 		d.OnChange(directory, isStalled)
 	}
@@ -53,8 +79,9 @@ func (d *StallDetector) setStalled(directory string, isStalled bool) {
 func (d *StallDetector) GetError() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.stalledDirectories) == 0 {
+	oldest := d.operations.Front()
+	if oldest == nil || oldest.Value.(*trackedOperation).reported == nil {
 		return nil
 	}
-	return fmt.Errorf("an operation on disk %s has not completed within %s", d.stalledDirectories[0], StallTimeout)
+	return fmt.Errorf("an operation on disk %s has not completed within %s", oldest.Value.(*trackedOperation).directory, StallTimeout)
 }
