@@ -64,22 +64,33 @@ func (q *confirmationQueue) startRounds() {
 	}
 }
 
-// RequestConfirmation starts to confirm the Writer for a read that has arrived. It does not block.
-func (w *Writer) RequestConfirmation() Ticket {
+// GetTicket returns the Ticket of a read that has arrived.
+func (w *Writer) GetTicket() Ticket {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.confirmer.requested = w.confirmer.sent + 1
-	w.queueConfirmationLocked()
-	return w.confirmer.requested
+	return w.confirmer.sent + 1
 }
 
-// AfterConfirmation calls done once, possibly during the call: with nil when ticket is confirmed, and
+// RequestConfirmation starts to confirm ticket, so that the round trip overlaps the read. It does not block.
+func (w *Writer) RequestConfirmation(ticket Ticket) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.requestConfirmationLocked(ticket)
+}
+
+func (w *Writer) requestConfirmationLocked(ticket Ticket) {
+	w.confirmer.requested = max(w.confirmer.requested, ticket)
+	w.queueConfirmationLocked()
+}
+
+// AfterConfirmation includes RequestConfirmation. It calls done once, possibly during the call: with nil when ticket is confirmed, and
 // with an error if the Writer stops or ctx ends first. done must not block.
 func (w *Writer) AfterConfirmation(ctx context.Context, ticket Ticket, done func(error)) {
 	w.mutex.Lock()
 	err := w.stopErr
 	if err == nil && ticket > w.confirmer.confirmed && !defect.IsEnabled(defect.SkipConfirmation) {
 		w.confirmer.waiters = append(w.confirmer.waiters, confirmationWaiter{ctx, ticket, done})
+		w.requestConfirmationLocked(ticket)
 		w.mutex.Unlock()
 		return
 	}

@@ -16,7 +16,7 @@ import (
 func (w *testWriter) confirmRead(timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(w.fixture.ctx, timeout)
 	defer cancel()
-	return w.WaitForConfirmation(ctx, w.RequestConfirmation())
+	return w.WaitForConfirmation(ctx, w.GetTicket())
 }
 
 func TestOnlyTheFirstConfirmationWaitsForTwoSilentMembers(t *testing.T) {
@@ -42,7 +42,7 @@ func TestReadsThatArriveDuringARoundShareTheNextOne(t *testing.T) {
 		var confirmedCount atomic.Int64
 		tickets := map[writelog.Ticket]bool{}
 		for range readCount {
-			ticket, arrival := writer.RequestConfirmation(), time.Now()
+			ticket, arrival := writer.GetTicket(), time.Now()
 			writer.AfterConfirmation(f.ctx, ticket, func(err error) {
 				assert.NoError(t, err)
 				assert.GreaterOrEqual(t, time.Since(arrival), roundTrip)
@@ -69,7 +69,7 @@ func TestRepliesToEarlierRequestsConfirmNoRead(t *testing.T) {
 		require.Equal(t, []string{"a"}, f.takeOver("node1"))
 
 		result := make(chan error, 1)
-		writer.AfterConfirmation(f.ctx, writer.RequestConfirmation(), func(err error) { result <- err })
+		writer.AfterConfirmation(f.ctx, writer.GetTicket(), func(err error) { result <- err })
 		f.Network.Heal()
 		writer.waitUntilDurable(sequence)
 		time.Sleep(time.Minute)
@@ -77,5 +77,18 @@ func TestRepliesToEarlierRequestsConfirmNoRead(t *testing.T) {
 		require.Empty(t, result)
 		f.GetNode("node0").CatalogStore.SetUnavailable(false)
 		require.ErrorIs(t, <-result, writelog.ErrFenced)
+	})
+}
+
+func TestRoundThatStartedAfterATicketConfirmsItWithoutARequest(t *testing.T) {
+	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		f.setRoundTrip(time.Millisecond)
+		ticket := writer.GetTicket()
+		require.NoError(t, writer.confirmRead(time.Second))
+		writer.RequestConfirmation(ticket)
+		require.NoError(t, writer.WaitForConfirmation(f.ctx, ticket))
+		synctest.Wait()
+		require.Equal(t, ticket+1, writer.GetTicket(), "one round")
 	})
 }

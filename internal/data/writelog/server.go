@@ -125,6 +125,7 @@ func (s *Server) registerPositionHandler(method transport.Method, handle func(po
 }
 
 func (s *Server) handleConfirm(request position) error {
+	scheduling.NoteRequest(true) // A Writer has one round in flight.
 	if !s.store.IsWritable(request.segment) {
 		return logstore.ErrSealed
 	}

@@ -254,7 +254,7 @@ func (s *simulation) runWriter(p process, volume catalog.Volume, random *rand.Ra
 	defer writer.Abort()
 	for ; err == nil; err = errors.Join(err, retry.Sleep(ctx, time.Duration(random.Int64N(int64(40*time.Millisecond))))) {
 		newest := s.history.getServingEpoch()
-		writer.AfterConfirmation(ctx, writer.RequestConfirmation(), func(err error) {
+		writer.AfterConfirmation(ctx, writer.GetTicket(), func(err error) {
 			if err == nil && newest > volume.Epoch {
 				s.history.reportViolation(fmt.Errorf("epoch %d has confirmed a read that arrived while epoch %d was serving", volume.Epoch, newest))
 			}

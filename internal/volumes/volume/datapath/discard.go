@@ -32,7 +32,7 @@ func (w *Writer) trySkipZero(offset block.Offset, length uint64) bool {
 	result := make(chan bool, 1)
 	go func() { // It continues after the timeout, so that the next check finds its index pages cached.
 		// The first block saves listing a long allocated extent.
-		ticket := w.log.RequestConfirmation()
+		ticket := w.log.GetTicket()
 		isUnallocated := w.isUnallocated(ticket, offset, block.Size) && w.isUnallocated(ticket, offset, length)
 		w.isCheckingZero.Store(false)
 		result <- isUnallocated

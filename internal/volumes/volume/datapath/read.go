@@ -48,7 +48,7 @@ func (w *Writer) StartRead(ctx context.Context, offset block.Offset, buffer []by
 	read.AddBatch(w.tail.active)
 	image := w.tail.image
 	w.mutex.Unlock()
-	ticket := w.log.RequestConfirmation()
+	ticket := w.log.GetTicket()
 	finishConfirmed := func(err error) { finish(w.checkRunning(err)) }
 	read.Start(ctx, w.destager.addViewCheck(image), func(err error) {
 		switch {
@@ -66,12 +66,13 @@ func (w *Writer) StartRead(ctx context.Context, offset block.Offset, buffer []by
 			}()
 		}
 	})
+	w.log.RequestConfirmation(ticket) // After the fetch, which takes longer.
 	w.readahead.observeRead(w.ctx, image, offset, len(buffer))
 }
 
 // ListExtents visits the alternating allocated and unallocated parts of a range, until visit returns false.
 func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error {
-	return w.listExtents(ctx, w.log.RequestConfirmation(), offset, length, visit)
+	return w.listExtents(ctx, w.log.GetTicket(), offset, length, visit)
 }
 
 func (w *Writer) listExtents(ctx context.Context, ticket writelog.Ticket, offset block.Offset, length uint64, visit func(uint64, bool) bool) error {
@@ -129,6 +130,7 @@ func hasWriteOfClosedClient(requests []request, offset, end block.Offset) bool {
 func (w *Writer) runConfirmedRead(ctx context.Context, ticket writelog.Ticket, read func() (tail.Image, error)) (err error) {
 	readCount := w.stalls.activeReads.addRead()
 	defer func() { endRead(ctx, readCount, err) }()
+	w.log.RequestConfirmation(ticket)
 	for w.ctx.Err() == nil {
 		image, err := read()
 		if err == nil {
