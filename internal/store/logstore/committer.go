@@ -37,14 +37,14 @@ func newCommitter(table *fileTable) *committer {
 	return c
 }
 
-func (c *committer) takeIdleGroupLocked() (taken *group) {
+func (c *committer) takeIdleGroupLocked(capacity int) (taken *group) {
 	count := len(c.idleGroups)
 	if count == 0 {
 		taken = new(group)
 	} else {
 		taken, c.idleGroups = c.idleGroups[count-1], c.idleGroups[:count-1]
 	}
-	taken.sectors = fileio.GetDirectBuffer(groupCapacity)
+	taken.sectors = fileio.GetDirectBuffer(capacity)
 	return taken
 }
 

@@ -6,12 +6,16 @@ import (
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
-// groupCapacity is the length of the largest group that fits in any file, between its first and its last page.
-const groupCapacity = MinFileSize - 2*pageSize
+const (
+	// groupCapacity is the length of the largest group that fits in any file, between its first and its last page.
+	groupCapacity = MinFileSize - 2*pageSize
+	// minGroupCapacity holds the appends that usually arrive together.
+	minGroupCapacity = 2 * MaxSmallBodySize
+)
 
 // group is a set of entries that share one write and one sync.
 type group struct {
-	// sectors has groupCapacity bytes, whose payloads hold streamSize bytes of entries.
+	// The payloads of sectors hold streamSize bytes of entries.
 	sectors    fileio.DirectBuffer
 	streamSize int
 	entries    []queuedEntry
@@ -44,7 +48,7 @@ func (g *group) computeLength(addedStreamSize int) int {
 }
 
 func (g *group) canAdd(streamSize int) bool {
-	return !g.isEncoding && g.computeLength(streamSize) <= groupCapacity
+	return !g.isEncoding && g.computeLength(streamSize) <= len(g.sectors.Bytes)
 }
 
 func (g *group) getEndOffset() int { return g.offset + alignUp(g.writeLength) }

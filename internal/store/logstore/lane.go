@@ -25,7 +25,11 @@ type lane struct {
 func (l *lane) reserveEntryLocked(target *segment, batch Batch, done func(error)) (last *group, position int) {
 	size := entryHeaderSize + len(batch.Body)
 	if len(l.queue) == 0 || !l.queue[len(l.queue)-1].canAdd(size) {
-		l.queue = append(l.queue, l.takeIdleGroupLocked())
+		capacity := groupCapacity
+		if len(l.queue) == 0 && l.hasFreeSlotLocked() { // The group will hardly grow, and contiguous memory is scarce.
+			capacity = max(minGroupCapacity, alignUp(new(group).computeLength(size)))
+		}
+		l.queue = append(l.queue, l.takeIdleGroupLocked(capacity))
 	}
 	last = l.queue[len(l.queue)-1]
 	position, last.streamSize = last.streamSize, last.streamSize+size
