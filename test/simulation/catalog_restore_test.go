@@ -30,6 +30,31 @@ func (s *simulation) runCatalogRestores() {
 	written := []*trackedVolume{s.createTrackedVolume("written-0"), s.createTrackedVolume("written-1"), s.createTrackedVolume("written-2")}
 	initialOwners := pair.FindOwners(nil)
 
+	s.runWithRestores(func(ctx context.Context, background *sync.WaitGroup) {
+		for name := range initialOwners {
+			seed := s.random.Uint64()
+			background.Go(func() {
+				pair.MoveUntilCanceled(ctx, name, seed, func(source string) {
+					s.logEvent("volume %s has left cluster %s", name, source)
+					s.addCount("moves between catalog restores", 1)
+				})
+			})
+		}
+		for _, volume := range written {
+			background.Go(func() { volume.writeUntilCanceled(ctx) })
+		}
+	})
+
+	pair.ReturnVolumes(initialOwners)
+	for _, volume := range written {
+		volume.checkFinalState()
+	}
+	kept.config.KeepVolumes = false
+	s.countChecks(kept.startRun()())
+}
+
+// runWithRestores injects all faults and catalog restores, during backups, collections and the tasks that startTasks adds.
+func (s *simulation) runWithRestores(startTasks func(context.Context, *sync.WaitGroup)) {
 	var background sync.WaitGroup
 	ctx, cancel := context.WithCancel(s.ctx)
 	schedules := map[*cluster]*backupSchedule{}
@@ -39,31 +64,13 @@ func (s *simulation) runCatalogRestores() {
 		schedules[c] = schedule
 		background.Go(func() { schedule.runUntilCanceled(ctx) })
 	}
-	for name := range initialOwners {
-		seed := s.random.Uint64()
-		background.Go(func() {
-			pair.MoveUntilCanceled(ctx, name, seed, func(source string) {
-				s.logEvent("volume %s has left cluster %s", name, source)
-				s.addCount("moves between catalog restores", 1)
-			})
-		})
-	}
-	for _, volume := range written {
-		background.Go(func() { volume.writeUntilCanceled(ctx) })
-	}
+	startTasks(ctx, &background)
 	s.runOnClusters(func(c *cluster) {
 		restore := fault{name: "catalog-restore", affectsAll: true, inject: schedules[c].restoreCatalog}
 		c.newInjector(restore).runRounds()
 	})
 	cancel()
 	background.Wait()
-
-	pair.ReturnVolumes(initialOwners)
-	for _, volume := range written {
-		volume.checkFinalState()
-	}
-	kept.config.KeepVolumes = false
-	s.countChecks(kept.startRun()())
 }
 
 // backupSchedule backs up one cluster and collects its garbage.

@@ -32,7 +32,11 @@ func (s *simulation) checkOwners(writes []catalog.Write) {
 			if volume.Leaving != 0 {
 				continue
 			}
-			for _, key := range []any{volume.Name, volume.GetLineage()} {
+			keys := []any{volume.GetLineage()}
+			if !strings.HasPrefix(volume.Name, forcedPrefix) {
+				keys = append(keys, volume.Name)
+			}
+			for _, key := range keys {
 				if other := owners[key]; other != nil {
 					s.failRun("a promise was violated: clusters %s and %s both own %v, which is volume %s", other, c, key, volume.Name)
 				}
@@ -93,24 +97,29 @@ func (v *trackedVolume) readAndWrite(ctx context.Context, c *cluster) error {
 			return err
 		}
 		v.checkRead(c, content)
-		for range v.random.IntN(4) {
-			offset := v.random.IntN(trackedVolumeBytes/block.Size) * block.Size
-			written := content[offset:][:block.Size]
-			_, _ = cryptorand.Read(written) // It never fails.
-			state := &volumeState{parent: v.newest, cluster: c, sendTime: time.Now()}
-			v.states[sha256.Sum256(content)] = state
-			if err := export.Write(ctx, block.Offset(offset), written); err != nil {
-				return err
-			}
-			state.ackTime, v.newest = time.Now(), state
-			v.addCount("writes between catalog restores", 1)
-		}
-		return nil
+		return v.writeBlocks(ctx, c, export, content)
 	})
 	if err == nil {
 		_, err = c.client.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: v.name})
 	}
 	return err
+}
+
+// writeBlocks requires that content is the state v.newest.
+func (v *trackedVolume) writeBlocks(ctx context.Context, c *cluster, export *nbd.Client, content []byte) error {
+	for range v.random.IntN(4) {
+		offset := v.random.IntN(trackedVolumeBytes/block.Size) * block.Size
+		written := content[offset:][:block.Size]
+		_, _ = cryptorand.Read(written) // It never fails.
+		state := &volumeState{parent: v.newest, cluster: c, sendTime: time.Now()}
+		v.states[sha256.Sum256(content)] = state
+		if err := export.Write(ctx, block.Offset(offset), written); err != nil {
+			return err
+		}
+		state.ackTime, v.newest = time.Now(), state
+		v.addCount("writes between catalog restores", 1)
+	}
+	return nil
 }
 
 func (v *trackedVolume) checkRead(reader *cluster, content []byte) {
@@ -146,6 +155,12 @@ func (l *restoreLog) addRestore(backupStart time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.gaps = append(l.gaps, [2]time.Time{backupStart, time.Now()})
+}
+
+func (l *restoreLog) countRestores() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.gaps)
 }
 
 func (l *restoreLog) mayHaveDiscarded(state *volumeState) bool {

@@ -39,6 +39,7 @@ var scenarios = []scenario{
 	}},
 	{"catalog-restore", 3, false, (*simulation).runCatalogRestores},
 	{"log-damage", 1, false, (*simulation).runLogDamage},
+	{"standby", 2, false, (*simulation).runStandbys},
 }
 
 func (s *simulation) selectScenario() scenario {

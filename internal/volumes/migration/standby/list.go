@@ -70,6 +70,9 @@ func (p progress) newReport() report {
 	if p.Promotion.To != 0 {
 		result.Failure.State, result.Watermark = Promoted, p.Promotion.To
 	}
+	if p.Promotion.To != 0 && !p.Promotion.IsFenced && !p.Promotion.IsSettled {
+		result.Failure.Cause = cmp.Or(result.Failure.Cause, "the source's volume is not known to be fenced")
+	}
 	if p.Promotion.IsSwitchOver {
 		result.Failure.State = Switched
 	}
@@ -146,19 +149,25 @@ func (s *Service) describeGrants(ctx context.Context, grants []catalog.Record[fe
 	if len(grants) == 0 {
 		return nil, nil
 	}
-	listReports := map[string]func() (map[id.Move]report, error){}
+	type answer struct {
+		reports map[id.Move]report
+		err     error
+	}
+	var calls sync.WaitGroup
+	answers := map[string]*answer{}
 	for _, grant := range grants {
-		if peer := grant.Value.Peer; listReports[peer] == nil {
-			listReports[peer] = sync.OnceValues(func() (map[id.Move]report, error) {
-				return callPeer[map[id.Move]report](ctx, s, peer, optionalPeerTimeout, listMethod, struct{}{})
+		if peer, result := grant.Value.Peer, new(answer); answers[peer] == nil {
+			answers[peer] = result
+			calls.Go(func() {
+				result.reports, result.err = callPeer[map[id.Move]report](ctx, s, peer, optionalPeerTimeout, listMethod, struct{}{})
 			})
-			go listReports[peer]() //nolint:errcheck // The loop below gets the result.
 		}
 	}
+	calls.Wait()
 	watermarks, err := listValues(ctx, s.Records.watermarks)
 	for _, record := range grants {
 		grant := record.Value
-		reports, callErr := listReports[grant.Peer]()
+		reports, callErr := answers[grant.Peer].reports, answers[grant.Peer].err
 		reported, exists := reports[grant.ID]
 		if callErr != nil {
 			reported = report{Watermark: watermarks[grant.Name], Failure: failure{Interrupted, callErr.Error()}}

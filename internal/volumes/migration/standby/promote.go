@@ -40,6 +40,8 @@ type promotion struct {
 	GroupHash uint64
 	// Volume is the ID of the volume, and of the event.
 	Volume id.Volume
+	// IsFenced means that the source has answered the command.
+	IsFenced bool `cbor:",omitempty"`
 	// IsSettled means that the source has fenced its volume or has withdrawn its grant, and needs no further call.
 	IsSettled bool `cbor:",omitempty"`
 	// IsSwitchOver means that a move has created the volume instead.
@@ -102,7 +104,7 @@ func (s *Service) Promote(ctx context.Context, request PromoteRequest) (result P
 		}
 	}
 	promote := func(m *member) error {
-		return s.promoteMember(ctx, m, promotion{To: result.Time, GroupHash: groupHash})
+		return s.promoteMember(ctx, m, promotion{To: result.Time, GroupHash: groupHash, IsFenced: m.fenceTime != 0})
 	}
 	// The first transaction fixes the instant, for a repetition and for a concurrent call.
 	if err := promote(pending[0]); err != nil {
