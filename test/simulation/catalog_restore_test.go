@@ -54,7 +54,7 @@ func (s *simulation) runCatalogRestores() {
 }
 
 // runWithRestores injects all faults and catalog restores, during backups, collections and the tasks that startTasks adds.
-func (s *simulation) runWithRestores(startTasks func(context.Context, *sync.WaitGroup)) {
+func (s *simulation) runWithRestores(startTasks func(context.Context, *sync.WaitGroup), extraKinds ...fault) {
 	var background sync.WaitGroup
 	ctx, cancel := context.WithCancel(s.ctx)
 	schedules := map[*cluster]*backupSchedule{}
@@ -67,7 +67,7 @@ func (s *simulation) runWithRestores(startTasks func(context.Context, *sync.Wait
 	startTasks(ctx, &background)
 	s.runOnClusters(func(c *cluster) {
 		restore := fault{name: "catalog-restore", affectsAll: true, inject: schedules[c].restoreCatalog}
-		c.newInjector(restore).runRounds()
+		c.newInjector(append([]fault{restore}, extraKinds...)...).runRounds()
 	})
 	cancel()
 	background.Wait()

@@ -20,6 +20,10 @@ import (
 // forcedPrefix starts the names of the volumes that are also promoted with the false statement that their source is stopped.
 const forcedPrefix = "forced-"
 
+var linkOutage = fault{name: "link-outage", inject: func(i *injector, _ []*machine) func() {
+	return i.partitionMachines(i.machines, i.selectPeer().machines)
+}}
+
 // runStandbys protects, clones, switches over and promotes volumes between two clusters while each is restored from its
 // newest backup. No commit may give a lineage two owners. Each volume must end with one owner and a standby that follows it.
 func (s *simulation) runStandbys() {
@@ -39,7 +43,7 @@ func (s *simulation) runStandbys() {
 			background.Go(func() { v.writeUntilCanceled(ctx) })
 			background.Go(func() { v.operateUntilCanceled(ctx) })
 		}
-	})
+	}, linkOutage)
 	for _, v := range volumes {
 		s.retryUntilSuccess("protect volume "+v.name, v.checkFinalState)
 	}
@@ -51,12 +55,11 @@ func (v *protectedVolume) operateUntilCanceled(ctx context.Context) {
 		name string
 		run  func(ctx context.Context, c, peer *cluster) error
 	}
-	protect := operation{"created standbys", v.createStandby}
+	protect, move, promote := operation{"created standbys", v.createStandby}, operation{"moves of protected volumes", v.moveVolume}, operation{"promotions", v.promoteStandby}
 	operations := []operation{
-		protect, protect, protect, {"moves of protected volumes", v.moveVolume}, {"moves of protected volumes", v.moveVolume},
-		{"promotions", v.promoteStandby}, {"checked clones of standbys", v.checkClone}, {"purged superseded volumes", v.purgeSupersededVolume},
+		protect, protect, protect, move, move, promote, promote, {"checked clones of standbys", v.checkClone}, {"purged superseded volumes", v.purgeSupersededVolume},
 	}
-	for random := v.operatorRandom; retry.Sleep(ctx, drawDuration(random, time.Second)) == nil; {
+	for random := v.operatorRandom; retry.Sleep(ctx, drawDuration(random, 400*time.Millisecond)) == nil; {
 		selected, clusters := selectElement(random, operations...), selectElements(random, v.clusters, 2)
 		attemptContext, cancel := context.WithTimeout(ctx, drawDuration(random, selectElement(random, 100*time.Millisecond, 2*time.Second, 10*time.Second, 10*time.Second)))
 		if selected.run(attemptContext, clusters[0], clusters[1]) == nil {

@@ -31,21 +31,22 @@ func (s *hydrator) listDependents(ctx context.Context) (dependents, error) {
 	return dependents{Roots: roots, moves: moves}, errors.Join(movesErr, rootsErr)
 }
 
-// selectForMove returns the dependents of move without its own pins and the heat maps, and the transaction steps that unpin those maps.
-func (d dependents) selectForMove(move registry.Move) (selected dependents, unpinHeatMaps []catalog.Option) {
+// selectForMove returns the dependents of move without its own pins, heat maps and roots that a standby is copying, and the steps that unpin the last two.
+func (d dependents) selectForMove(move registry.Move) (selected dependents, unpinSteps []catalog.Option) {
 	selected.Roots = catalog.Roots{Volumes: slices.Clone(d.Volumes), Pins: slices.Clone(d.Pins), Snapshots: slices.Clone(d.Snapshots)}.SelectImporting(move.ID)
 	selected.Pins = slices.DeleteFunc(selected.Pins, func(pin catalog.Pin) bool {
-		if pin.Purpose == catalog.PinHeat {
-			unpinHeatMaps = append(unpinHeatMaps, catalog.DeletePin(pin.ID))
+		isOptional := pin.Purpose == catalog.PinHeat || pin.Purpose == catalog.PinStandbySource
+		if isOptional {
+			unpinSteps = append(unpinSteps, catalog.DeletePin(pin.ID))
 		}
-		return pin.Purpose == catalog.PinHeat || slices.Contains(move.Pins, pin.ID)
+		return isOptional || slices.Contains(move.Pins, pin.ID)
 	})
 	for _, later := range d.moves {
 		if later.State.NeedsSource() && slices.Contains(later.Imports, move.ID) {
 			selected.moves = append(selected.moves, later)
 		}
 	}
-	return selected, unpinHeatMaps
+	return selected, unpinSteps
 }
 
 func (d dependents) isEmpty() bool {

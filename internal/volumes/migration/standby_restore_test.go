@@ -224,3 +224,24 @@ func TestPromotedVolumeIsUnusableUntilThreeNodesHaveItsRecord(t *testing.T) {
 		})
 	})
 }
+
+func TestRestoreReplacesARetiredStandbyByTheOneThatASwitchOverHasCreated(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		m.createStandby(a, b)
+		b.promoteStandby(false)
+		a.waitUntilSuperseded()
+		m.writeBlock(b)
+		require.NoError(m.t, b.Standbys.Create(m.ctx, volumeName, a.name))
+		m.waitForStandby(a)
+		backup := b.createBackup()
+		m.moveAndSettle(b, a.name)
+		m.writeBlock(a)
+		b.crashAndRestore(backup)
+		m.waitUntilSettled()
+		m.waitForStandby(b)
+		m.collectGarbage()
+		for writeNumber := range 4 {
+			m.cloneStandby(b, writeNumber)
+		}
+	})
+}

@@ -45,6 +45,11 @@ func (l EventLog[Event]) Save(ctx context.Context, s *Store, eventID id.Move) er
 	return s.replicateWithRetries(ctx, part{Key: partKey{Move: eventID, Stage: stageEvent}, Log: l.name, Event: encoded})
 }
 
+// HasEvent reports whether this node has a copy of an event.
+func (s *Store) HasEvent(eventID id.Move) bool {
+	return s.files.hasPart(partKey{Move: eventID, Stage: stageEvent})
+}
+
 // CancelEvent hides an event that the catalog has deleted, until the nodes have deleted their files.
 func (s *Store) CancelEvent(ctx context.Context, eventID id.Move) error {
 	return s.replicateWithRetries(ctx, part{Key: partKey{Move: eventID, Stage: stageEventCanceled}})

@@ -158,11 +158,11 @@ func (r *Records) selectHeadInstant(name string, instant clock.Timestamp) func(*
 
 // selectHead returns the oldest head that has instant, which is the first that the source has sent for it.
 func (p progress) selectHead(name string, instant clock.Timestamp) (volume.Head, error) {
-	if p.Head.Root.IsZero() {
-		return volume.Head{}, fmt.Errorf("%w: the first copy of %q is not complete; see `varve standby list`", volume.ErrTimeOutOfRange, name)
-	}
 	if index := slices.IndexFunc(p.Guards, func(g guard) bool { return g.Head.CheckInstant(name, instant) == nil }); index >= 0 {
 		return p.Guards[index].Head, nil
+	}
+	if p.Head.Root.IsZero() {
+		return volume.Head{}, fmt.Errorf("%w: the first copy of %q is not complete; see `varve standby list`", volume.ErrTimeOutOfRange, name)
 	}
 	return p.Head, p.Head.CheckInstant(name, instant)
 }

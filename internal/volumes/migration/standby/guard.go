@@ -32,6 +32,7 @@ func computeMinRetention(head volume.Head) time.Duration {
 func (f *follower) planProgress(ctx context.Context, reader timeindex.Reader, current progress, head volume.Head) (next progress, steps []catalog.Option, _ error) {
 	next = progress{Head: head, MinRetention: max(current.MinRetention, computeMinRetention(head))}
 	if current.Head.Root.IsZero() {
+		next.Guards = current.Guards
 		return next, nil, nil
 	}
 	horizon, isHeld, err := f.Volumes.GetHorizon(ctx, current.MinRetention)

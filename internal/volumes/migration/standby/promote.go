@@ -87,6 +87,15 @@ func (s *Service) Promote(ctx context.Context, request PromoteRequest) (result P
 	if _, err := selectInstant(pending, instant); err != nil {
 		return result, err
 	}
+	// A switch-over records its standby in the background. Without it, a restore would leave a fenced source and nothing to promote.
+	if err := runConcurrently(pending, func(m *member) error {
+		if s.Handovers.HasEvent(m.standby.getEventID()) {
+			return nil
+		}
+		return s.saveEvent(ctx, m.standby.getEventID())
+	}); err != nil {
+		return result, err
+	}
 	if err := s.fenceSources(ctx, pending, request.IsSourceStopped); err != nil {
 		return result, err
 	}

@@ -52,15 +52,16 @@ func (s *Service) ReplayEvents(ctx context.Context, restore catalog.Restore) (pr
 		}
 	}
 	return promotions, runConcurrently(others, func(lost event) error {
-		if _, err := s.Catalog.Transact(ctx, requireLost(lost, r.replayFeedEvent(lost))); !errors.Is(err, registry.ErrUnchanged) {
+		if _, err := s.Catalog.Transact(ctx, requireLost(lost, s.replayFeedEvent(lost))); !errors.Is(err, registry.ErrUnchanged) {
 			return err
 		}
 		return nil
 	})
 }
 
-// replayFeedEvent replaces an older grant of the name. It keeps a standby of the backup, which has data.
-func (r *Records) replayFeedEvent(lost event) catalog.Option {
+// replayFeedEvent replaces an older grant or standby of the name, except a standby that can follow the same volume.
+func (s *Service) replayFeedEvent(lost event) catalog.Option {
+	r := s.Records
 	return func(tx *catalog.Transaction) error {
 		switch name := lost.Feed.Name; lost.Kind {
 		case grantCreated:
@@ -69,10 +70,11 @@ func (r *Records) replayFeedEvent(lost event) catalog.Option {
 			}
 			return r.replaceGrant(tx, lost.Feed)
 		case standbyCreated:
-			if _, exists, err := r.standbys.Read(tx, name); err != nil || exists {
+			former, current, err := r.readStandby(tx, name)
+			if err = ignoreMissingStandby(err); err != nil || former.CreatedAt > lost.Feed.CreatedAt || former.ID == lost.Feed.ID && !current.Promotion.IsSwitchOver {
 				return cmp.Or(err, registry.ErrUnchanged)
 			}
-			return cmp.Or(r.putFeed(standbyCreated, lost.Feed)(tx), r.progress.Write(tx, name, progress{IsLost: true}))
+			return s.replaceStandby(tx, former, current, lost.Feed, progress{IsLost: true})
 		}
 		return r.putEvent(lost)(tx)
 	}
@@ -100,17 +102,14 @@ func (s *Service) ReconcileFeeds(ctx context.Context) error {
 	grants, grantsErr := listValues(ctx, r.grants)
 	standbys, standbysErr := listValues(ctx, r.standbys)
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
-	if err := errors.Join(grantsErr, standbysErr, volumesErr); err != nil {
+	successors, successorsErr := s.ListEndedLineages(ctx, false)
+	if err := errors.Join(grantsErr, standbysErr, volumesErr, successorsErr); err != nil {
 		return err
 	}
 	var steps []catalog.Option
+	lineages := map[string]id.Lineage{}
 	for _, record := range volumes {
-		if standby := standbys[record.Name]; standby.Lineage == record.GetLineage() && !standby.IsPromoted {
-			steps = append(steps, func(tx *catalog.Transaction) error {
-				_, current, err := r.readStandby(tx, standby.Name)
-				return cmp.Or(err, requireFeed(r.standbys, standby)(tx), s.retireStandby(tx, standby, current, false))
-			})
-		}
+		lineages[record.Name] = record.GetLineage()
 		grant := grants[record.Name]
 		if grant.Lineage != record.GetLineage() {
 			continue
@@ -123,10 +122,18 @@ func (s *Service) ReconcileFeeds(ctx context.Context) error {
 			})
 		}
 	}
-	for name, grant := range grants {
-		if standby := standbys[name]; standby.Lineage == grant.Lineage && !standby.IsPromoted {
+	for name, grant := range grants { // A promotion may still need the grant of a superseded volume.
+		if standby := standbys[name]; standby.Lineage == grant.Lineage && !standby.IsPromoted && successors[grant.Lineage] != grant.Peer {
 			steps = append(steps, func(tx *catalog.Transaction) error {
 				return cmp.Or(requireFeed(r.grants, grant)(tx), r.deleteGrant(grant)(tx))
+			})
+		}
+	}
+	for name, standby := range standbys { // A lineage whose successor is in the peer has been here, and was superseded.
+		if !standby.IsPromoted && (lineages[name] == standby.Lineage || successors[standby.Lineage] == standby.Peer) {
+			steps = append(steps, func(tx *catalog.Transaction) error {
+				_, current, err := r.readStandby(tx, name)
+				return cmp.Or(err, requireFeed(r.standbys, standby)(tx), s.retireStandby(tx, standby, current, false))
 			})
 		}
 	}

@@ -163,10 +163,14 @@ func retainsHistory(offered catalog.Volume, minRetention time.Duration) bool {
 
 // retireStandby ends a standby whose volume is in this cluster now. Unless isRedundant, it stays for its minimum retention.
 func (s *Service) retireStandby(tx *catalog.Transaction, standby feed, current progress, isRedundant bool) error {
-	if current.Head.Root.IsZero() || isRedundant && len(current.Guards) == 0 {
+	if len(current.Guards) == 0 && (isRedundant || current.Head.Root.IsZero()) {
 		return s.Records.removeStandby(tx, standby, current)
 	}
-	return s.Records.markPromoted(tx, standby, current, promotion{To: current.Head.Watermark, CreatedAt: s.readTime(), IsSettled: true, IsSwitchOver: true})
+	lastInstant := current.Head.Watermark
+	for _, guarded := range current.Guards {
+		lastInstant = max(lastInstant, guarded.Head.Watermark)
+	}
+	return s.Records.markPromoted(tx, standby, current, promotion{To: lastInstant, CreatedAt: s.readTime(), IsSettled: true, IsSwitchOver: true})
 }
 
 // NewDepartureStep returns the step of the transaction that removes departed after its switch-over to peer.
@@ -187,34 +191,39 @@ func (s *Service) NewDepartureStep(peer string, departed catalog.Volume) catalog
 			next.Head = volume.NewHead(departed, 0)
 			next.MinRetention = computeMinRetention(next.Head)
 		}
-		switch former, retired, err := r.readStandby(tx, departed.Name); {
-		case errors.Is(err, volume.ErrNotFound):
-		case err != nil:
-			return err
-		case !retired.Promotion.IsSettled || len(retired.Guards) >= maxGuardCount || next.Head.Root.IsZero():
-			return nil
-		default:
-			if err := r.inheritGuards(tx, former, retired, departed, &next); err != nil {
+		former, retired, err := r.readStandby(tx, departed.Name)
+		if ignoreMissingStandby(err) != nil || err == nil && !retired.Promotion.IsSettled {
+			return ignoreMissingStandby(err)
+		}
+		if err == nil && len(retired.Guards) == 0 && retired.Promotion.Volume == departed.ID { // departed has all of its history.
+			if err := r.removeStandby(tx, former, retired); err != nil {
 				return err
 			}
-			created.Volume = former.Volume
+			former, retired = feed{}, progress{}
 		}
-		err = cmp.Or(r.putFeed(standbyCreated, created)(tx), r.progress.Write(tx, created.Name, next))
-		if err != nil || next.Head.Root.IsZero() {
-			return err
-		}
-		return catalog.SetPin((&follower{standby: created}).newPin(created.Pin, next.Head))(tx)
+		return s.replaceStandby(tx, former, retired, created, next)
 	}
 }
 
-// inheritGuards moves what a promoted or switched standby retains to next, unless departed has all of it.
-func (r *Records) inheritGuards(tx *catalog.Transaction, former feed, retired progress, departed catalog.Volume, next *progress) error {
-	if len(retired.Guards) == 0 && retired.Promotion.Volume == departed.ID {
-		return r.removeStandby(tx, former, retired)
+// replaceStandby stores created with next. What former, which may be zero, retains becomes its guards. If those would be too many, former stays.
+func (s *Service) replaceStandby(tx *catalog.Transaction, former feed, retired progress, created feed, next progress) (err error) {
+	r := s.Records
+	next.Guards, next.MinRetention = retired.Guards, max(next.MinRetention, retired.MinRetention)
+	if !retired.Head.Root.IsZero() {
+		createdAt := cmp.Or(retired.Promotion.CreatedAt, s.readTime())
+		next.Guards = append(slices.Clip(next.Guards), guard{Head: retired.Head, Pin: former.Pin, CreatedAt: createdAt, Reason: "it is an earlier standby of this name"})
 	}
-	next.Guards = append(slices.Clip(retired.Guards), guard{Head: retired.Head, Pin: former.Pin, CreatedAt: retired.Promotion.CreatedAt, Reason: "it is an earlier standby of this name"})
-	next.MinRetention = max(next.MinRetention, retired.MinRetention)
-	return r.events.Remove(tx, former.getEventID().String())
+	if len(next.Guards) > maxGuardCount {
+		return nil
+	}
+	if former.ID != 0 {
+		created.Volume = former.Volume
+		err = cmp.Or(r.events.Remove(tx, former.getEventID().String()), catalog.DeletePin(former.HoldPin)(tx))
+	}
+	if err == nil && !next.Head.Root.IsZero() {
+		err = catalog.SetPin((&follower{standby: created}).newPin(created.Pin, next.Head))(tx)
+	}
+	return cmp.Or(err, r.putFeed(standbyCreated, created)(tx), r.progress.Write(tx, created.Name, next))
 }
 
 // SaveFeeds records the grant and the standby of name, where they exist.
