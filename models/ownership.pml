@@ -7,7 +7,8 @@
  *
  * UNPAIR lets a restored cluster give up a peer. LOSE_RECORDS lets one restore lose the cluster's records.
  * ABANDON lets a source take a volume back from a stopped destination, which returns with a restored catalog.
- * PROMOTE lets cluster 2 promote its standby of cluster 0, which starts another lineage.
+ * PROMOTE gives cluster 0 a standby in cluster 2. A move between them is a switch-over, and a promotion starts a successor, which is another lineage.
+ * FORCE adds promotions without the source's answer, whether or not it is stopped.
  */
 
 #ifndef MOVE_COUNT
@@ -16,7 +17,8 @@
 #ifndef RESTORE_COUNT
 #define RESTORE_COUNT 2
 #endif
-#define STANDBY 2
+#define OTHER_END(c) (2 - (c))
+#define ENDED 255
 #define BIT(index) (1 << (index))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
@@ -29,6 +31,9 @@
 /* A replay has closed the move without learning its outcome. */
 #define UNDECIDED 5
 
+#define UNRECORDED 1
+#define USABLE 2
+
 #define RUNNING 0
 #define DECIDING 1
 #define REPLAYING 2
@@ -40,14 +45,18 @@ typedef Catalog {
 	byte unconfirmed_epochs;
 	bool is_leaving;
 	byte stages[MOVE_COUNT];
-	/* The epoch at which a promotion has ended the lineage, or zero. */
-	byte promoted_epoch
+	/* ENDED once a promotion or a supersession in this cluster has ended the lineage. */
+	byte promoted_epoch;
+	bool has_grant, has_standby;
+	/* NONE, UNRECORDED or USABLE. */
+	byte successor
 }
 
 typedef Cluster {
 	Catalog catalog, backup;
 	byte records[MOVE_COUNT];
 	byte recorded_promotion;
+	bool recorded_grant, recorded_standby, recorded_successor;
 	byte phase;
 	bool has_backup;
 	/* Bit sets: of the moves that the replay has finished, and of clusters. */
@@ -60,7 +69,8 @@ typedef Cluster {
 typedef Move {
 	byte source, destination, epoch;
 	/* A node of the destination has recorded the intent, and may commit the import. */
-	bool is_importing
+	bool is_importing;
+	bool is_switch_over
 }
 
 Cluster clusters[3];
@@ -68,7 +78,8 @@ Move moves[MOVE_COUNT];
 byte move_count, restore_count;
 /* The cluster that has accepted writes last, or may have. */
 byte last_owner;
-bool is_promoted, is_fenced_for_promotion, has_lost_records;
+/* has_successor: one has been usable. may_be_unfenced follows a forced promotion. */
+bool has_successor, may_be_unfenced, has_lost_records;
 hidden byte i, own, other, peer, epoch;
 
 #define C clusters[c]
@@ -105,6 +116,7 @@ inline copy_catalog(to, from) {
 	to.unconfirmed_epochs = from.unconfirmed_epochs;
 	to.is_leaving = from.is_leaving;
 	to.promoted_epoch = from.promoted_epoch;
+	to.has_grant = from.has_grant; to.has_standby = from.has_standby; to.successor = from.successor;
 	for (i : 0 .. MOVE_COUNT - 1) { to.stages[i] = from.stages[i] }
 }
 
@@ -119,13 +131,38 @@ inline start_move(d) {
 	moves[move_count].source = c;
 	moves[move_count].destination = d;
 	moves[move_count].epoch = C.catalog.owned_epoch + 1;
+	moves[move_count].is_switch_over = C.catalog.has_grant && d == OTHER_END(c);
 	C.catalog.is_leaving = true;
 	C.catalog.stages[move_count] = OFFERED;
 	clusters[d].catalog.stages[move_count] = WARMING;
 	move_count++
 }
-#define CAN_MOVE_TO(d) (move_count < MOVE_COUNT && IS_WRITABLE(c) && IS_ACTIVE(C) && IS_ACTIVE(clusters[d]) && \
+#ifdef MOVE_AWAY_FROM_STANDBY
+#define GRANT_ALLOWS(d) true
+#else
+#define GRANT_ALLOWS(d) (!C.catalog.has_grant || d == OTHER_END(c))
+#endif
+#ifdef IMPORT_AFTER_PROMOTION
+#define MAY_IMPORT true
+#else
+#define MAY_IMPORT (D.catalog.successor == NONE)
+#endif
+#define CAN_MOVE_TO(d) (move_count < MOVE_COUNT && GRANT_ALLOWS(d) && IS_WRITABLE(c) && IS_ACTIVE(C) && IS_ACTIVE(clusters[d]) && \
 	!(C.unpaired & BIT(d)) && !(clusters[d].unpaired & BIT(c)) && clusters[d].catalog.owned_epoch + clusters[d].catalog.unconfirmed_epochs == 0)
+
+inline reverse_at_destination() {
+#ifndef SKIP_REVERSE_GRANT
+	D.catalog.has_grant = D.catalog.has_grant || M.is_switch_over;
+#endif
+	D.catalog.has_standby = D.catalog.has_standby && !M.is_switch_over
+}
+
+/* The grant or the standby of a switch-over is recorded before its outcome. */
+inline record_outcome(index, value) {
+	clusters[index].recorded_grant = clusters[index].recorded_grant || clusters[index].catalog.has_grant && M.is_switch_over && value == IMPORTED;
+	clusters[index].recorded_standby = clusters[index].recorded_standby || clusters[index].catalog.has_standby && M.is_switch_over && value == IMPORTED;
+	clusters[index].records[m] = value
+}
 
 /* Sets other to the stage that the peer reports. A peer that is not replaying first refuses an undecided move. */
 inline ask_peer(m) {
@@ -172,11 +209,18 @@ inline replay_move(m) {
 	if
 	:: own == IMPORTED && c == M.destination && C.catalog.stages[m] != IMPORTED ->
 		C.catalog.unconfirmed_epochs = C.catalog.unconfirmed_epochs | BIT(M.epoch);
+#ifndef SKIP_REPLAYED_REVERSAL
+		if
+		:: C.records[m] < IMPORTED -> reverse_at_destination()
+		:: else
+		fi;
+#endif
 		last_owner = (m == move_count - 1 && last_owner == M.source && S.records[m] != ABORTED -> c : last_owner)
 	:: else
 	fi;
 	C.catalog.stages[m] = own;
-	C.records[m] = (own == UNDECIDED -> C.records[m] : own);
+	own = (own == UNDECIDED -> C.records[m] : own);
+	record_outcome(c, own);
 	C.replayed = C.replayed | BIT(m)
 }
 
@@ -189,6 +233,11 @@ inline finish_replay() {
 		fi
 	}
 	C.catalog.promoted_epoch = MAX(C.catalog.promoted_epoch, C.recorded_promotion);
+#ifndef SKIP_GRANT_RECORD
+	C.catalog.has_grant = C.catalog.has_grant || C.recorded_grant;
+#endif
+	C.catalog.has_standby = C.catalog.has_standby || C.recorded_standby;
+	C.catalog.successor = (C.recorded_successor || C.catalog.successor != NONE -> USABLE : NONE);
 	C.phase = DECIDING;
 	C.replayed = 0
 }
@@ -231,15 +280,17 @@ end:
 		D.records[m] = MAX(D.records[m], OFFERED);
 #endif
 		M.is_importing = true }
-	:: d_step { M.is_importing && D.catalog.stages[m] == WARMING ->
+	:: d_step { M.is_importing && D.catalog.stages[m] == WARMING && MAY_IMPORT ->
+		reverse_at_destination();
 		D.catalog.stages[m] = IMPORTED; D.catalog.owned_epoch = M.epoch; M.is_importing = false; last_owner = M.destination }
 	:: d_step { m < move_count && IS_ACTIVE(D) && (D.catalog.stages[m] == WARMING || D.catalog.stages[m] == NONE && IS_LINKED && S.catalog.stages[m] == OFFERED) ->
 		D.catalog.stages[m] = ABORTED; M.is_importing = false }
 	:: d_step { m < move_count && IS_ACTIVE(D) && (D.catalog.stages[m] == ABORTED || D.catalog.stages[m] == IMPORTED) && D.records[m] < D.catalog.stages[m] ->
-		D.records[m] = D.catalog.stages[m] }
+		record_outcome(M.destination, D.catalog.stages[m]) }
 	:: d_step { m < move_count && IS_LINKED && S.catalog.stages[m] == OFFERED && D.catalog.stages[m] == IMPORTED && S.records[m] != ABORTED ->
+		S.catalog.has_grant = S.catalog.has_grant && !M.is_switch_over; S.catalog.has_standby = S.catalog.has_standby || M.is_switch_over;
 		S.catalog.stages[m] = IMPORTED; S.catalog.owned_epoch = 0; S.catalog.is_leaving = false }
-	:: d_step { m < move_count && IS_ACTIVE(S) && S.catalog.stages[m] == IMPORTED && S.records[m] != IMPORTED -> S.records[m] = IMPORTED }
+	:: d_step { m < move_count && IS_ACTIVE(S) && S.catalog.stages[m] == IMPORTED && S.records[m] != IMPORTED -> record_outcome(M.source, IMPORTED) }
 	:: d_step { m < move_count && IS_LINKED && S.catalog.stages[m] == OFFERED && D.catalog.stages[m] == ABORTED && D.records[m] == ABORTED && S.records[m] < ABORTED ->
 		S.records[m] = ABORTED }
 #ifdef ABANDON
@@ -256,7 +307,7 @@ proctype run_cluster(byte c) {
 end:
 	do
 	:: d_step { CAN_MOVE_TO((c + 1) % 3) -> start_move((c + 1) % 3) }
-	:: d_step { move_count > 0 && CAN_MOVE_TO((c + 2) % 3) -> start_move((c + 2) % 3) }
+	:: d_step { (move_count > 0 || C.catalog.has_grant) && CAN_MOVE_TO((c + 2) % 3) -> start_move((c + 2) % 3) }
 	:: d_step { !C.has_backup && C.phase == RUNNING && restore_count < RESTORE_COUNT && clusters[0].has_backup + clusters[1].has_backup + clusters[2].has_backup < RESTORE_COUNT ->
 		copy_catalog(C.backup, C.catalog); C.has_backup = true }
 	:: d_step { C.has_backup && C.phase != STOPPED && restore_count < RESTORE_COUNT ->
@@ -289,35 +340,50 @@ end:
 	od
 }
 
-#define PRIMARY clusters[0]
-proctype run_promotion() {
+#define SOURCE clusters[OTHER_END(c)]
+#ifdef PROMOTE_STALE_STANDBY
+#define IS_CURRENT true
+#else
+#define IS_CURRENT (C.catalog.promoted_epoch == 0)
+#endif
+#define CAN_PROMOTE (IS_ACTIVE(C) && C.catalog.has_standby && C.catalog.successor == NONE && C.catalog.owned_epoch + C.catalog.unconfirmed_epochs == 0 && IS_CURRENT)
+#ifdef SKIP_SUPERSESSION_RECORD
+#define HAS_ANSWERED (SOURCE.phase == RUNNING && SOURCE.catalog.promoted_epoch == ENDED && SOURCE.catalog.successor == NONE)
+#else
+#define HAS_ANSWERED (SOURCE.phase == RUNNING && SOURCE.recorded_promotion == ENDED && SOURCE.catalog.successor == NONE)
+#endif
+#ifdef SKIP_PROMOTION_RECORD
+#define IS_RECORDED true
+#else
+#define IS_RECORDED C.recorded_successor
+#endif
+#define HAS_SUCCESSOR(index) (IS_ACTIVE(clusters[index]) && clusters[index].catalog.successor == USABLE)
+#define OWNER_COUNT (IS_WRITABLE(0) + IS_WRITABLE(1) + IS_WRITABLE(2) + HAS_SUCCESSOR(0) + HAS_SUCCESSOR(2))
+
+/* The promotion of the standby in cluster c. */
+proctype run_promotion(byte c) {
 end:
 	do
-	/* The source records the end of the lineage, fences its writer, and only then answers. */
-	:: d_step { !is_fenced_for_promotion && !is_promoted && IS_WRITABLE(0) && IS_ACTIVE(PRIMARY) ->
-		is_fenced_for_promotion = true;
-		PRIMARY.catalog.promoted_epoch = PRIMARY.catalog.owned_epoch + 1;
+	/* The command or, after it, the standby has the source supersede its volume. */
+	:: d_step { (CAN_PROMOTE || HAS_SUCCESSOR(c)) && SOURCE.catalog.has_grant && IS_WRITABLE(OTHER_END(c)) ->
+		SOURCE.catalog.promoted_epoch = ENDED; SOURCE.catalog.owned_epoch = 0 }
+	:: d_step { CAN_PROMOTE && HAS_ANSWERED -> C.catalog.successor = UNRECORDED; C.catalog.promoted_epoch = ENDED; C.recorded_standby = true }
+#ifdef FORCE
+	:: d_step { CAN_PROMOTE && !may_be_unfenced && !has_successor -> C.catalog.successor = UNRECORDED; C.catalog.promoted_epoch = ENDED; may_be_unfenced = true }
+#endif
 #ifndef SKIP_PROMOTION_RECORD
-		PRIMARY.recorded_promotion = PRIMARY.catalog.promoted_epoch;
+	:: d_step { IS_ACTIVE(C) && C.catalog.successor != NONE && !C.recorded_successor -> C.recorded_successor = true; C.recorded_promotion = ENDED }
 #endif
-		PRIMARY.catalog.owned_epoch = 0 }
-	:: d_step { is_fenced_for_promotion && !is_promoted -> is_promoted = true }
-#ifndef UNPAIR
-	/* The administrator states that the source is stopped. The standby knows no epoch, so its decision exceeds all. */
-	:: d_step { !is_promoted && PRIMARY.phase == STOPPED && last_owner == 0 && move_count == 0 && IS_ACTIVE(clusters[STANDBY]) ->
-		is_promoted = true;
-		clusters[STANDBY].catalog.promoted_epoch = 255;
-#ifndef SKIP_DECISION_RECORD
-		clusters[STANDBY].recorded_promotion = 255
+#ifndef SKIP_SUPERSESSION_RECORD
+	:: d_step { IS_ACTIVE(C) && C.catalog.successor == NONE && C.catalog.promoted_epoch > C.recorded_promotion -> C.recorded_promotion = ENDED }
 #endif
-		}
-#endif
+	:: d_step { IS_ACTIVE(C) && C.catalog.successor == UNRECORDED && IS_RECORDED -> C.catalog.successor = USABLE; has_successor = true }
 	od
 }
 
 proctype check_owners() {
 end:
-	atomic { IS_WRITABLE(0) + IS_WRITABLE(1) + IS_WRITABLE(2) + is_promoted > 1 -> assert(false) }
+	atomic { OWNER_COUNT > 1 + may_be_unfenced -> assert(false) }
 }
 
 init {
@@ -326,12 +392,16 @@ init {
 		run run_cluster(0); run run_cluster(1); run run_cluster(2);
 		for (i : 0 .. MOVE_COUNT - 1) { run run_move(i) }
 #ifdef PROMOTE
-		run run_promotion();
+		clusters[0].catalog.has_grant = true; clusters[2].catalog.has_standby = true;
+		run run_promotion(0); run run_promotion(2);
 #endif
 		run check_owners()
 	}
-#if !defined(UNPAIR) && !defined(PROMOTE) && !defined(LOSE_RECORDS)
-	/* Once nothing can happen, the volume has an owner. */
-	timeout -> assert(IS_WRITABLE(0) || IS_WRITABLE(1) || IS_WRITABLE(2))
+	/* Once nothing can happen, there is one owner: no restore has lost a successor, and the first contact has fenced its source. */
+#if defined(UNPAIR) || defined(LOSE_RECORDS)
+#elif defined(PROMOTE)
+	timeout -> assert(OWNER_COUNT <= 1 && (!has_successor || HAS_SUCCESSOR(0) || HAS_SUCCESSOR(2)))
+#else
+	timeout -> assert(OWNER_COUNT == 1)
 #endif
 }

@@ -16,8 +16,12 @@ func TestOwnershipModel(t *testing.T) {
 		defines:   []string{"LOSE_RECORDS"},
 		mutations: []string{"SKIP_SEARCH", "REFUSE_UNRECORDED_OFFER", "ACCEPT_EQUAL_EPOCH"},
 	}, {
-		name:      "promotion",
-		defines:   []string{"PROMOTE"},
-		mutations: []string{"SKIP_PROMOTION_RECORD", "SKIP_DECISION_RECORD"},
+		name:      "switch-overs and promotions with a source that is given up",
+		defines:   []string{"PROMOTE", "UNPAIR"},
+		mutations: []string{"SKIP_SUPERSESSION_RECORD"},
+	}, {
+		name:      "switch-overs and forced promotions",
+		defines:   []string{"PROMOTE", "FORCE"},
+		mutations: []string{"SKIP_PROMOTION_RECORD", "SKIP_GRANT_RECORD", "SKIP_REVERSE_GRANT", "SKIP_REPLAYED_REVERSAL", "MOVE_AWAY_FROM_STANDBY", "IMPORT_AFTER_PROMOTION", "PROMOTE_STALE_STANDBY"},
 	}})
 }

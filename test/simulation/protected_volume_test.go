@@ -86,6 +86,13 @@ func (c *cluster) getVolumeRecord(name string) (catalog.Volume, error) {
 	return catalog.New(c.catalog.store).GetVolumeByName(c.ctx, name)
 }
 
+func (v *protectedVolume) listOwners() []*cluster {
+	return slices.DeleteFunc(slices.Clone(v.clusters), func(c *cluster) bool {
+		_, err := c.getVolumeRecord(v.name)
+		return err != nil
+	})
+}
+
 func (v *protectedVolume) writeUntilCanceled(ctx context.Context) {
 	random := newRandom(v.initial.random.Uint64())
 	for retry.Sleep(ctx, drawDuration(random, 300*time.Millisecond)) == nil {
@@ -182,13 +189,20 @@ func (v *protectedVolume) checkClone(ctx context.Context, c, _ *cluster) error {
 	}), c.purgeVolume(ctx, name))
 }
 
+func (v *protectedVolume) isSuperseded(record catalog.Volume) bool {
+	return strings.HasPrefix(record.Name, v.name+"-superseded-") && record.DeletedAt == 0
+}
+
 // purgeSupersededVolume leaves those that a standby may still have to read.
 func (v *protectedVolume) purgeSupersededVolume(ctx context.Context, c, _ *cluster) error {
+	if len(v.listOwners()) == 0 {
+		return catalog.ErrNotFound
+	}
 	store := catalog.New(c.catalog.store)
 	volumes, _ := store.ListVolumes(ctx)                                                                   // An error selects none.
 	grant, _ := catalog.NewCollection[struct{ Volume id.Volume }](store, "standby-grant").Get(ctx, v.name) // There may be none.
 	index := slices.IndexFunc(volumes, func(record catalog.Volume) bool {
-		return strings.HasPrefix(record.Name, v.name+"-superseded-") && record.ID != grant.Value.Volume && record.DeletedAt == 0
+		return v.isSuperseded(record) && record.ID != grant.Value.Volume
 	})
 	if index < 0 {
 		return catalog.ErrNotFound

@@ -125,14 +125,27 @@ func (v *protectedVolume) promoteStandby(ctx context.Context, c, _ *cluster) err
 	return err
 }
 
+// completePromotion returns nil only if restores of both clusters have lost the standby and detached its grant.
+// The superseded volume is then the only copy.
+func (v *protectedVolume) completePromotion(ctx context.Context) error {
+	errs := []error{errors.New("no cluster has the volume")}
+	for index, c := range v.clusters {
+		standby, _ := v.getStandby(ctx, c) // promoteStandby reports the error.
+		volumes, _ := catalog.New(v.clusters[1-index].catalog.store).ListVolumes(ctx)
+		if standby.GetState() == "stopped" && standby.RecoveryTime == nil && slices.ContainsFunc(volumes, v.isSuperseded) {
+			v.addCount("volumes that remain only superseded", 1)
+			return nil
+		}
+		errs = append(errs, v.promoteStandby(ctx, c, nil))
+	}
+	return errors.Join(errs...)
+}
+
 // checkFinalState fails until the volume has one owner, and a clone of its standby has all writes.
 func (v *protectedVolume) checkFinalState(ctx context.Context) error {
-	owners := slices.DeleteFunc(slices.Clone(v.clusters), func(c *cluster) bool {
-		_, err := c.getVolumeRecord(v.name)
-		return err != nil
-	})
+	owners := v.listOwners()
 	if len(owners) == 0 { // An interrupted promotion has fenced it.
-		return errors.Join(errors.New("no cluster has the volume"), v.promoteStandby(ctx, v.clusters[0], nil), v.promoteStandby(ctx, v.clusters[1], nil))
+		return v.completePromotion(ctx)
 	}
 	if len(owners) > 1 {
 		return errors.New("both clusters have the volume")

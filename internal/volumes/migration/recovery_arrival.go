@@ -56,6 +56,10 @@ func (s *replayer) replayArrival(ctx context.Context, restore catalog.Restore, l
 func (s *replayer) importUnconfirmedVolume(ctx context.Context, restore catalog.Restore, lost lostMove, manifest *registry.Manifest) error {
 	move := lost.Move
 	record := s.destination.newImportedVolume(move, manifest.Volume)
+	steps := []catalog.Option{s.Registry.SetManifest(move.ID, manifest)}
+	if move.IsSwitchOver && lost.recordedStage < handover.StageImported { // Without the grant, a promotion in the source could not fence the volume.
+		steps = append(steps, s.Standbys.NewArrivalStep(move.Peer, manifest.Volume, record, new(bool)))
+	}
 	markUnconfirmed(&record, restore)
 	move.Root, move.Lineage = record.Root, record.Lineage
 	if err := cmp.Or(s.stageSnapshots(ctx, move, manifest.Snapshots), s.Registry.StoreManifestPages(ctx, move.ID, manifest)); err != nil {
@@ -65,7 +69,6 @@ func (s *replayer) importUnconfirmedVolume(ctx context.Context, restore catalog.
 	if err := s.hydrator.retainRootsForBackups(ctx, move, catalog.RequireRestore(restore)); err != nil {
 		return err
 	}
-	steps := []catalog.Option{s.Registry.SetManifest(move.ID, manifest)}
 	if move.State == registry.Hydrating {
 		pin := newImportPin(move, move.Root)
 		move.Pins, steps = []id.Pin{pin.ID}, append(steps, catalog.AddPin(pin))

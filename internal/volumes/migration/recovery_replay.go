@@ -202,6 +202,7 @@ func adoptMove(remote registry.Move, peer registry.Peer, restored registry.Move)
 			move.Direction, move.Volume = registry.Outgoing, remote.SourceVolume
 		}
 	}
+	move.IsSwitchOver = remote.IsSwitchOver
 	move.Lineage, move.Epoch, move.Root, move.ImportedAt, move.IsAdopted = remote.Lineage, remote.Epoch, remote.Root, remote.ImportedAt, true
 	return move
 }

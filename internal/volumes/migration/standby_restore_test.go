@@ -245,3 +245,26 @@ func TestRestoreReplacesARetiredStandbyByTheOneThatASwitchOverHasCreated(t *test
 		}
 	})
 }
+
+func TestInterruptedPromotionCompletesAfterARestoreOfItsSource(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		backup := b.createBackup()
+		m.createStandby(a, b)
+		m.moveAndSettle(a, b.name)
+		m.writeBlock(b)
+		m.waitForStandby(a)
+		ctx, cancel := context.WithCancel(m.ctx)
+		b.database.SetBeforeCommit(func(_ context.Context, writes []catalog.Write) {
+			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return strings.HasPrefix(write.Key, "standby-event/") }) {
+				time.AfterFunc(time.Millisecond, cancel)
+			}
+		})
+		_, err := a.Standbys.Promote(ctx, standby.PromoteRequest{Names: []string{volumeName}})
+		require.ErrorIs(m.t, err, context.Canceled)
+		time.Sleep(time.Second)
+		b.crashAndRestore(backup) // The replayed arrival has another ID than the grant.
+		m.waitUntilSettled()
+		a.promoteStandby(false)
+		m.requireOwner(a, 2)
+	})
+}

@@ -283,3 +283,20 @@ func (m *volumeModel) switchOverAndRestore(source, target *testCluster, moveCoun
 	m.collectGarbage()
 	m.cloneStandby(target, m.getLastWriteNumber())
 }
+
+func TestReplayedImportOfASwitchOverReversesTheStandby(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		m.createStandby(a, b)
+		backup := b.createBackup()
+		m.moveUntil(a, transition{registry.Incoming, registry.Hydrating, true})
+		b.crashNodes()
+		m.gate.open()
+		b.restoreCatalog(backup)
+		time.Sleep(time.Second)
+		b.startNodes()
+		m.waitUntilSettled()
+		m.writeBlock(b)
+		m.waitForStandby(a)
+		m.cloneStandby(a, 2)
+	})
+}

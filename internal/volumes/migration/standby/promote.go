@@ -242,6 +242,9 @@ func (s *Service) promoteMember(ctx context.Context, m *member, decided promotio
 			if err != nil || current.Promotion.To != 0 {
 				return cmp.Or(err, catalog.ErrExists)
 			}
+			if _, isStale, err := r.events.Read(tx, getSupersessionID(standby.Lineage).String()); err != nil || isStale {
+				return cmp.Or(err, fmt.Errorf("%w: the volume of standby %q was in this cluster since, and has been superseded", ErrRefused, standby.Name))
+			}
 			decided.CreatedAt, decided.Volume = s.readTime(), created.ID
 			return cmp.Or(requireFeed(r.standbys, standby)(tx), r.markPromoted(tx, standby, current, decided),
 				r.putEvent(event{ID: id.Move(created.ID), Kind: standbyPromoted, Feed: standby, Promotion: decided, Volume: &created})(tx))
@@ -341,10 +344,15 @@ func (s *Service) handleSupersede(ctx context.Context, peer string, request feed
 	if err == nil {
 		err = s.translateMissingVolume(grant, s.supersedeVolume(ctx, grant))
 	}
-	if errors.Is(err, errStopped) { // That ends the calls, but the restore may yet recover the grant or its volume.
-		err = cmp.Or(restoreErr, err)
+	if !errors.Is(err, errStopped) {
+		return s.Clock.ReadInterval().Latest, err
 	}
-	return s.Clock.ReadInterval().Latest, err
+	// That error ends the calls, but a restore may yet recover the grant or its volume. An earlier fence holds without them.
+	ended, getErr := s.Records.events.Get(ctx, getSupersessionID(request.Lineage).String())
+	if ended.Value.Feed.ID == request.ID && ended.Value.Feed.Peer == peer {
+		err = nil
+	}
+	return s.Clock.ReadInterval().Latest, cmp.Or(restoreErr, ignoreNotFound(getErr), err)
 }
 
 // supersedeVolume fences the volume of grant in favor of grant.Peer, and returns once that is in the handover records.
