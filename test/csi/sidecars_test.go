@@ -66,7 +66,7 @@ func TestStatefulSetMovesUnchanged(t *testing.T) {
 	east.ApplyManifest(statefulSetManifest)
 	volume := east.waitForVolume("data-orders-0")
 	mount := east.driver.mountVolume(t, volume)
-	mount.writeRandomData()
+	snapshotData := mount.writeRandomData()
 	east.ApplyManifest(volumeSnapshotFormat, "nightly", "data-orders-0")
 	east.waitForField("volumesnapshot/nightly", ".status.readyToUse", "true")
 	data := mount.writeRandomData()
@@ -81,6 +81,11 @@ func TestStatefulSetMovesUnchanged(t *testing.T) {
 	require.Equal(t, secondVolume.id, west.waitForVolume("data-orders-1").id)
 	west.driver.requireVolumeData(t, west.waitForVolume("data-orders-0"), data)
 	mount.unmountVolume()
+
+	t.Log("the VolumeSnapshot has moved too")
+	west.waitForField("volumesnapshot/nightly", ".status.readyToUse", "true")
+	west.ApplyManifest(restoredClaimFormat, "nightly")
+	west.driver.requireVolumeData(t, west.waitForVolume("restored"), snapshotData)
 
 	t.Log("the objects of the source say where the volumes are, and can be deleted")
 	east.waitForField("pvc/data-orders-0", movedToPath, "b")

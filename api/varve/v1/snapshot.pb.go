@@ -33,7 +33,9 @@ type Snapshot struct {
 	// Set while the snapshot is deleted but recoverable.
 	DeletedTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deleted_time,json=deletedTime,proto3" json:"deleted_time,omitempty"`
 	// The Instant.age of the request that created the snapshot.
-	RequestedAge  *durationpb.Duration `protobuf:"bytes,6,opt,name=requested_age,json=requestedAge,proto3,oneof" json:"requested_age,omitempty"`
+	RequestedAge *durationpb.Duration `protobuf:"bytes,6,opt,name=requested_age,json=requestedAge,proto3,oneof" json:"requested_age,omitempty"`
+	// As in CreateSnapshotRequest.
+	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *Snapshot) GetRequestedAge() *durationpb.Duration {
 	return nil
 }
 
+func (x *Snapshot) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
 type CreateSnapshotRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -117,7 +126,9 @@ type CreateSnapshotRequest struct {
 	At     *Instant               `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	// Fail if another snapshot of any volume has this name, apart from a suffix of a dot and digits, and is not deleted.
 	// Also fail if a soft-deleted snapshot of this volume had this name.
-	Exclusive     bool `protobuf:"varint,4,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Exclusive bool `protobuf:"varint,4,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// Needs exclusive. A note of up to 300 bytes that moves with the snapshot. The CSI driver notes the deletion policy and name of its VolumeSnapshot.
+	Origin        string `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +189,13 @@ func (x *CreateSnapshotRequest) GetExclusive() bool {
 		return x.Exclusive
 	}
 	return false
+}
+
+func (x *CreateSnapshotRequest) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
 }
 
 type CreateGroupSnapshotRequest struct {
@@ -718,7 +736,7 @@ var File_varve_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x17varve/v1/snapshot.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15varve/v1/volume.proto\"\x9b\x02\n" +
+	"\x17varve/v1/snapshot.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15varve/v1/volume.proto\"\xb3\x02\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -726,13 +744,15 @@ const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12=\n" +
 	"\fdeleted_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vdeletedTime\x12C\n" +
-	"\rrequested_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationH\x00R\frequestedAge\x88\x01\x01B\x10\n" +
-	"\x0e_requested_age\"\x84\x01\n" +
+	"\rrequested_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationH\x00R\frequestedAge\x88\x01\x01\x12\x16\n" +
+	"\x06origin\x18\a \x01(\tR\x06originB\x10\n" +
+	"\x0e_requested_age\"\x9c\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\x12\x1c\n" +
-	"\texclusive\x18\x04 \x01(\bR\texclusive\"\x89\x01\n" +
+	"\texclusive\x18\x04 \x01(\bR\texclusive\x12\x16\n" +
+	"\x06origin\x18\x05 \x01(\tR\x06origin\"\x89\x01\n" +
 	"\x1aCreateGroupSnapshotRequest\x12\x1a\n" +
 	"\bselector\x18\x01 \x01(\tR\bselector\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +

@@ -19,6 +19,8 @@ const (
 	ClusterLabel = "csi.varve.io/cluster"
 	// TenantLabel has the namespace and UID of the last claim, or NoTenant.
 	TenantLabel = "csi.varve.io/tenant"
+	// AdoptedIDLabel has the ID of the volume at its last adoption. A move changes the ID.
+	AdoptedIDLabel = "csi.varve.io/adopted-id"
 	// GrantLabel has the cluster and the namespace that may adopt the volume, as CLUSTER/NAMESPACE.
 	GrantLabel = "csi.varve.io/adopt-in"
 )

@@ -75,6 +75,11 @@ func ParseSelector(text string) (Selector, error) {
 	return selector, nil
 }
 
+// RequiresValue reports whether all matching labels have one value for key.
+func (s Selector) RequiresValue(key string) bool {
+	return slices.ContainsFunc(s.terms, func(t term) bool { return t.key == key && strings.HasPrefix(t.operator, "=") })
+}
+
 // Matches reports whether labels satisfy every term. KEY!=VALUE matches an absent key.
 func (s Selector) Matches(labels map[string]string) bool {
 	for _, term := range s.terms {

@@ -25,6 +25,8 @@ type Snapshot struct {
 	DeletedAt clock.Timestamp `cbor:",omitempty"`
 	// Group is the ID of the SnapshotGroup of a staged snapshot.
 	Group string `cbor:",omitempty"`
+	// Origin is what its creator has noted about the snapshot.
+	Origin string `cbor:",omitempty"`
 	// Expiry is set if a schedule has created the snapshot.
 	Expiry *SnapshotExpiry `cbor:",omitempty"`
 }

@@ -29,9 +29,12 @@ type snapshotService struct {
 func (s *snapshotService) CreateSnapshot(ctx context.Context, request *varvev1.CreateSnapshotRequest) (*varvev1.Snapshot, error) {
 	var snapshot volume.Snapshot
 	var err error
-	if request.Exclusive {
-		snapshot, err = s.Volumes.CreateExclusiveSnapshot(ctx, request.Volume, request.Name, parseInstant(request.At))
-	} else {
+	switch {
+	case request.Exclusive:
+		snapshot, err = s.Volumes.CreateExclusiveSnapshot(ctx, request.Volume, request.Name, request.Origin, parseInstant(request.At))
+	case request.Origin != "":
+		err = status.Error(codes.InvalidArgument, "origin needs exclusive")
+	default:
 		snapshot, err = s.Volumes.CreateSnapshot(ctx, request.Volume, request.Name, parseInstant(request.At))
 	}
 	if err != nil {
@@ -105,6 +108,6 @@ func (s *snapshotService) UndeleteSnapshot(ctx context.Context, request *varvev1
 func formatSnapshot(snapshot volume.Snapshot) *varvev1.Snapshot {
 	return &varvev1.Snapshot{
 		Volume: snapshot.Volume, Name: snapshot.Name, Time: FormatTimestamp(snapshot.Time), SizeBytes: snapshot.SizeBytes,
-		DeletedTime: FormatTimestamp(snapshot.DeletedAt), RequestedAge: formatAge(snapshot.RequestedAge),
+		DeletedTime: FormatTimestamp(snapshot.DeletedAt), RequestedAge: formatAge(snapshot.RequestedAge), Origin: snapshot.Origin,
 	}
 }

@@ -36,7 +36,7 @@ func (memorySocketDirectory) Listen(id.Attachment) (net.Listener, error) {
 
 func TestExportDuringShutdownReportsAnUnavailableNode(t *testing.T) {
 	t.Parallel()
-	exports := newExporter(memorySocketDirectory{}, closedDeviceSet{}, nil, nil, slog.New(slog.DiscardHandler))
+	exports := newExporter(memorySocketDirectory{}, closedDeviceSet{}, blockio.NewMetrics(nil), nil, slog.New(slog.DiscardHandler))
 	_, err := exports.Export(t.Context(), volume.Export{Name: "data", Device: true}, nil)
 	require.NoError(t, exports.Close())
 	require.ErrorIs(t, err, volume.ErrNodeUnavailable)

@@ -154,5 +154,8 @@ func (s *controllerService) adoptVolume(ctx context.Context, request provisionRe
 	} else if request.labels[tenantSinceLabel], err = s.readTenantSince(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.adoptSnapshots(ctx, volume, request.namespace, request.labels[tenantSinceLabel]); err != nil {
+		return nil, err
+	}
 	return s.Cluster.UpdateLabels(ctx, &varvev1.UpdateLabelsRequest{Name: volume.Name, Set: request.labels, Remove: []string{claimlabels.GrantLabel}})
 }

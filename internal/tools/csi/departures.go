@@ -3,7 +3,6 @@ package csi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"time"
 
@@ -68,11 +67,20 @@ func (d *driver) refreshDestinations(ctx context.Context) (hasChanged bool, _ er
 			delete(destinations, move.Volume)
 		}
 	}
+	standbys, err := d.Cluster.ListStandbys(ctx, &varvev1.ListStandbysRequest{})
+	if err != nil && status.Code(err) != codes.Unimplemented { // A node of an earlier release has no standbys.
+		return false, err
+	}
+	for _, standby := range standbys.GetStandbys() {
+		if standby.State == "promoted" && standby.SourceCluster == d.ClusterName {
+			destinations[standby.Name] = standby.StandbyCluster
+		}
+	}
 	previous := d.destinations.Swap(&destinations)
 	return previous == nil || !maps.Equal(*previous, destinations), nil
 }
 
-// getDestination returns the cluster to which the last volume of that name has moved, or "". The name may be in use again.
+// getDestination returns the cluster to which the last volume of that name has moved or was promoted, or "". The name may be in use again.
 func (d *driver) getDestination(volumeName string) string {
 	if destinations := d.destinations.Load(); destinations != nil {
 		return (*destinations)[volumeName]
@@ -83,7 +91,7 @@ func (d *driver) getDestination(volumeName string) string {
 // explainMissingVolume names the destination in the NOT_FOUND error of a volume that has moved.
 func (d *driver) explainMissingVolume(volumeName string, err error) error {
 	if destination := d.getDestination(volumeName); destination != "" && status.Code(err) == codes.NotFound {
-		return status.Errorf(codes.NotFound, "volume %q has moved to cluster %q with its snapshots", volumeName, destination)
+		return status.Errorf(codes.NotFound, "volume %q has moved to cluster %q", volumeName, destination)
 	}
 	return err
 }
@@ -135,21 +143,4 @@ func (d *driver) markMovedSnapshots(ctx context.Context) (changeCount int, _ err
 		}
 	}
 	return changeCount, errors.Join(errs...)
-}
-
-// checkSnapshotIsNew fails if the VolumeSnapshot of a request already had a snapshot. The sidecar
-// repeats CreateSnapshot for an unready one, which must not become a snapshot of the present.
-func (d *driver) checkSnapshotIsNew(ctx context.Context, requestName string) error {
-	uid := uidSuffixPattern.FindString(requestName)
-	if d.Kubernetes == nil || uid == "" {
-		return nil
-	}
-	handle, err := d.Kubernetes.GetSnapshotHandle(ctx, uid)
-	if err != nil {
-		return fmt.Errorf("read the VolumeSnapshotContent of %q: %w", requestName, err)
-	}
-	if handle != "" {
-		return newMissingSnapshotError(handle)
-	}
-	return nil
 }

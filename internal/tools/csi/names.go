@@ -23,11 +23,10 @@ const (
 	claimLabel     = claimlabels.NameLabel
 	// requestLabel identifies the CreateVolume call that created or adopted the volume,
 	// and clusterLabel the cluster in which it did.
-	requestLabel = DriverName + "/request"
-	clusterLabel = claimlabels.ClusterLabel
-	sourceLabel  = DriverName + "/source"
-	// adoptedIDLabel has the ID of the volume at its last adoption. A move changes the ID.
-	adoptedIDLabel = DriverName + "/adopted-id"
+	requestLabel   = DriverName + "/request"
+	clusterLabel   = claimlabels.ClusterLabel
+	sourceLabel    = DriverName + "/source"
+	adoptedIDLabel = claimlabels.AdoptedIDLabel
 	// tenantLabel has the namespace and UID of the claim that is bound to the volume. That claim's
 	// annotations reach the history from tenantSinceLabel on, which is in Unix nanoseconds.
 	tenantLabel      = claimlabels.TenantLabel

@@ -29,13 +29,14 @@ func (s *controllerService) CreateSnapshot(ctx context.Context, request *spec.Cr
 		return s.Cluster.ListMatchingSnapshots(ctx, &varvev1.ListSnapshotsRequest{NamePrefix: stem, IncludeDeleted: true})
 	}, func(name string) (*varvev1.Snapshot, error) {
 		volume, err := s.getVolume(ctx, request.SourceVolumeId)
-		if err == nil {
-			err = s.checkSnapshotIsNew(ctx, request.Name)
-		}
 		if err != nil {
 			return nil, err
 		}
-		return s.Cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: volume.Name, Name: name, Exclusive: true})
+		origin, err := s.describeNewSnapshot(ctx, request.Name)
+		if err != nil {
+			return nil, err
+		}
+		return s.Cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: volume.Name, Name: name, Exclusive: true, Origin: origin})
 	})
 	if err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string,
 	return s.createSnapshot(ctx, catalog.Snapshot{Name: name}, volumeName, at, options...)
 }
 
-// createSnapshot takes Name, Group and Expiry from template. With a Group, it only stages the snapshot.
+// createSnapshot takes Name, Group, Origin and Expiry from template. With a Group, it only stages the snapshot.
 func (s *Snapshots) createSnapshot(ctx context.Context, template catalog.Snapshot, volumeName string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
 	name := template.Name
 	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
@@ -43,7 +43,7 @@ func (s *Snapshots) createSnapshot(ctx context.Context, template catalog.Snapsho
 	err = s.pins.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
 		snapshot := catalog.Snapshot{Volume: source.volume.ID, Name: name, Time: source.time, SizeBytes: view.SizeBytes(), Imports: source.pin.Imports}
 		snapshot.RequestedAge, snapshot.RequestHash = at.Age, catalog.GetAttempt(ctx).HashRequest()
-		snapshot.Group, snapshot.Expiry = template.Group, template.Expiry
+		snapshot.Group, snapshot.Origin, snapshot.Expiry = template.Group, template.Origin, template.Expiry
 		change := timeindex.Change{Time: source.time, RestoreTo: view}
 		err := s.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 			snapshot.Root = root
@@ -141,6 +141,6 @@ func (s *Snapshots) ListSnapshots(ctx context.Context, volumeName string) ([]Sna
 func newSnapshot(volumeName string, record catalog.Snapshot) Snapshot {
 	return Snapshot{
 		Volume: volumeName, Name: record.Name, Time: record.Time, SizeBytes: record.SizeBytes,
-		RequestedAge: record.RequestedAge, DeletedAt: record.DeletedAt,
+		Origin: record.Origin, RequestedAge: record.RequestedAge, DeletedAt: record.DeletedAt,
 	}
 }

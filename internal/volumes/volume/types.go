@@ -227,6 +227,8 @@ type Snapshot struct {
 	Name      string
 	Time      clock.Timestamp
 	SizeBytes uint64
+	// Origin is that of CreateExclusiveSnapshot.
+	Origin string
 	// RequestedAge is the Instant.Age of the request that created the snapshot.
 	RequestedAge time.Duration
 	// DeletedAt is set while the snapshot is deleted but recoverable.

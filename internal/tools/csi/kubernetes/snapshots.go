@@ -1,7 +1,9 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -14,16 +16,22 @@ import (
 )
 
 const (
-	snapshotAPIPath  = "/apis/snapshot.storage.k8s.io/v1"
-	snapshotResource = "volumesnapshots"
-	contentResource  = "volumesnapshotcontents"
+	snapshotAPIVersion = "snapshot.storage.k8s.io/v1"
+	snapshotAPIPath    = "/apis/" + snapshotAPIVersion
+	snapshotResource   = "volumesnapshots"
+	contentResource    = "volumesnapshotcontents"
 )
 
 // snapshotObject has the fields of a VolumeSnapshot or VolumeSnapshotContent that the driver reads.
 type snapshotObject struct {
 	Metadata metav1.ObjectMeta `json:"metadata"`
 	Spec     struct {
-		Driver            string                 `json:"driver"`
+		Driver         string `json:"driver"`
+		DeletionPolicy string `json:"deletionPolicy"`
+		Source         struct {
+			ContentName    string `json:"volumeSnapshotContentName"`
+			SnapshotHandle string `json:"snapshotHandle"`
+		} `json:"source"`
 		VolumeSnapshotRef corev1.ObjectReference `json:"volumeSnapshotRef"`
 	} `json:"spec"`
 	Status struct {
@@ -82,11 +90,66 @@ func (c *Client) ListSnapshots(ctx context.Context, driverName string) (snapshot
 	return snapshots, nil
 }
 
-// GetSnapshotHandle returns the handle that was provisioned for the VolumeSnapshot with uid, or "".
-func (c *Client) GetSnapshotHandle(ctx context.Context, uid string) (string, error) {
+// SnapshotDescription is what a VolumeSnapshot and its content have in any cluster.
+type SnapshotDescription struct{ Name, DeletionPolicy, Handle string }
+
+// DescribeSnapshot returns the zero value if no content was provisioned for the VolumeSnapshot with uid.
+func (c *Client) DescribeSnapshot(ctx context.Context, uid string) (SnapshotDescription, error) {
 	var content snapshotObject
 	err := readSnapshotAPI(ctx, c.core.Get().Resource(contentResource).Name("snapcontent-"+uid), &content)
-	return content.Status.SnapshotHandle, err
+	return SnapshotDescription{Name: content.Spec.VolumeSnapshotRef.Name, DeletionPolicy: content.Spec.DeletionPolicy, Handle: content.Status.SnapshotHandle}, err
+}
+
+// ImportSnapshots creates a VolumeSnapshot in namespace for each handle that no content has, unless the CRDs are not installed.
+// A name that is taken gets a suffix. A repetition completes an interrupted call.
+func (c *Client) ImportSnapshots(ctx context.Context, driverName, namespace string, snapshots []SnapshotDescription) error {
+	var contents struct {
+		Items []snapshotObject `json:"items"`
+	}
+	if err := readSnapshotAPI(ctx, c.core.Get().Resource(contentResource), &contents); err != nil || contents.Items == nil {
+		return err
+	}
+	hasContent := map[string]bool{}
+	for _, content := range contents.Items {
+		hasContent[cmp.Or(content.Status.SnapshotHandle, content.Spec.Source.SnapshotHandle)] = true
+	}
+	for _, snapshot := range snapshots {
+		if !hasContent[snapshot.Handle] {
+			if err := c.importSnapshot(ctx, driverName, namespace, snapshot); err != nil {
+				return fmt.Errorf("create a VolumeSnapshot for %q: %w", snapshot.Handle, err)
+			}
+		}
+	}
+	return nil
+}
+
+// importSnapshot creates the content last, because that marks the snapshot as imported.
+func (c *Client) importSnapshot(ctx context.Context, driverName, namespace string, snapshot SnapshotDescription) error {
+	digest := fmt.Sprintf("%.16x", sha256.Sum256([]byte(snapshot.Handle)))
+	contentName := "varve-" + digest
+	createObject := func(request *rest.Request, kind, name string, spec map[string]any) error {
+		body, err := json.Marshal(map[string]any{"apiVersion": snapshotAPIVersion, "kind": kind, "metadata": map[string]any{"name": name}, "spec": spec})
+		return cmp.Or(err, request.AbsPath(snapshotAPIPath).Body(body).Do(ctx).Error())
+	}
+	for _, name := range []string{snapshot.Name, fmt.Sprintf("%.240s-%.8s", snapshot.Name, digest)} {
+		err := createObject(c.core.Post().Namespace(namespace).Resource(snapshotResource), "VolumeSnapshot", name,
+			map[string]any{"source": map[string]any{"volumeSnapshotContentName": contentName}})
+		if apierrors.IsAlreadyExists(err) {
+			var existing snapshotObject
+			err = readSnapshotAPI(ctx, c.core.Get().Namespace(namespace).Resource(snapshotResource).Name(name), &existing)
+			if err == nil && existing.Spec.Source.ContentName != contentName {
+				continue
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return createObject(c.core.Post().Resource(contentResource), "VolumeSnapshotContent", contentName, map[string]any{
+			"driver": driverName, "deletionPolicy": snapshot.DeletionPolicy,
+			"source": map[string]any{"snapshotHandle": snapshot.Handle}, "volumeSnapshotRef": map[string]any{"namespace": namespace, "name": name},
+		})
+	}
+	return fmt.Errorf("other VolumeSnapshots have the name %q, also with a suffix; delete one", snapshot.Name)
 }
 
 // SetSnapshotStatus makes HasStatus true. The snapshot controller does not copy the status of a content to a VolumeSnapshot that is ready.
