@@ -21,6 +21,7 @@ const (
 
 	// The shared rate, in bytes per second, is defaultRate until commits are measured.
 	minRate, defaultRate, maxRate = 16 << 20, 64 << 20, 4 << 30
+	maxWindowRate                 = 512 << 20
 	// No lower rate could prevent the latency below maxReferenceRate, so it is part of the reference.
 	maxReferenceRate = 1.25 * minRate
 	// rateTimeConstant is the time in which the shared rate grows e-fold while it makes no commit slow.
@@ -48,7 +49,7 @@ type controller struct {
 	burst       burstDetector
 
 	lastRequestTime, lastCommitTime, lastBulkGrantTime, lastFeedbackTime time.Time
-	// These are the last use of the shared rate, the last at maxReferenceRate or more, and the last wait for it.
+	// These are the last use of either rate, the last that the reference excludes, and the last wait.
 	lastUseTime, lastGrantTime, lastWaitTime time.Time
 	// quietStart and quietEnd bound the last completed period in which commits could start undisturbed.
 	quietStart, quietEnd time.Time
@@ -76,11 +77,17 @@ func (c *controller) observeLatency(now time.Time, stage Stage, latency time.Dur
 	c.advanceInterval(now)
 }
 
-// noteGrant reports a use of the shared rate.
-func (c *controller) noteGrant(now time.Time, class Class) {
-	if c.lastUseTime = now; class != ClassDestage && c.getPermittedRate(now) < maxReferenceRate { // Destage can be deferred entirely.
-		return
+// noteSharedGrant reports a use of the shared rate.
+func (c *controller) noteSharedGrant(now time.Time, class Class) {
+	// Destage can be deferred entirely, so it is never part of the reference.
+	if c.lastUseTime = now; class == ClassDestage || c.getSharedRate(now) >= maxReferenceRate {
+		c.noteGrant(now)
 	}
+}
+
+// noteGrant reports work that the reference excludes.
+func (c *controller) noteGrant(now time.Time) {
+	c.lastUseTime = now
 	if start, end := c.lastGrantTime.Add(quantumEffectDuration), now.Add(-quietMargin); start.Before(end) {
 		c.quietStart, c.quietEnd = start, end
 	}
@@ -106,8 +113,12 @@ func (c *controller) selectBudget(now time.Time) budgetKind {
 	return budgetBackground
 }
 
+func (c *controller) getSharedRate(now time.Time) float64 {
+	return c.getPermittedRate(now, c.selectBudget(now))
+}
+
 // getPermittedRate returns the lowest rate of the stages that have commits.
-func (c *controller) getPermittedRate(now time.Time) float64 {
+func (c *controller) getPermittedRate(now time.Time, kind budgetKind) float64 {
 	if !c.hasCommits(now) {
 		return defaultRate
 	}
@@ -117,18 +128,18 @@ func (c *controller) getPermittedRate(now time.Time) float64 {
 	bytesPerSecond := float64(maxRate)
 	for index := range c.stages {
 		if stage := &c.stages[index]; now.Sub(stage.lastCommitTime) < loadEndTimeout {
-			bytesPerSecond = min(bytesPerSecond, stage.budgets[c.selectBudget(now)].bytesPerSecond)
+			bytesPerSecond = min(bytesPerSecond, stage.budgets[kind].bytesPerSecond)
 		}
 	}
 	return bytesPerSecond
 }
 
-// getRate returns the shared rate. advanceInterval must precede it.
-func (c *controller) getRate(now time.Time) float64 {
+// getRates returns the shared rate and the limit of the bulkWindow. advanceInterval must precede it.
+func (c *controller) getRates(now time.Time) (sharedRate, windowRate float64) {
 	if c.hasCommits(now) && time.Duration(now.UnixNano())%probePeriod < probeDuration {
-		return 0
+		return 0, 0
 	}
-	return c.getPermittedRate(now)
+	return c.getSharedRate(now), c.getPermittedRate(now, budgetCongestion) - minRate
 }
 
 // advanceInterval evaluates the present interval if it has ended. No timer calls it, so an idle node does not wake up.
@@ -148,7 +159,7 @@ func (c *controller) applyFeedback(now time.Time) {
 	elapsed, kind := min(now.Sub(c.lastFeedbackTime), idleTimeout), c.selectBudget(now)
 	c.lastFeedbackTime = now
 	// A rate is shown to be harmless only while it limits the work, and is the cause of a latency only while it is in use.
-	maxBytesPerSecond := max(c.getPermittedRate(now), budgetPolicies[kind].initialRate)
+	maxBytesPerSecond := max(c.getSharedRate(now), budgetPolicies[kind].initialRate)
 	if now.Sub(c.lastWaitTime) <= elapsed {
 		maxBytesPerSecond = min(2*maxBytesPerSecond, maxRate)
 	}
@@ -162,6 +173,9 @@ func (c *controller) applyFeedback(now time.Time) {
 		stage.updateReference(elapsed)
 		if isInUse && !c.burst.isActive() {
 			stage.adjustRate(kind, elapsed, maxBytesPerSecond)
+		}
+		if kind == budgetBulk && !c.burst.isActive() {
+			stage.adjustRate(budgetCongestion, elapsed, maxWindowRate)
 		}
 		addedSeconds := stage.budgets[budgetCongestion].addedSeconds
 		if c.burst.isActive() || c.burst.isLoadStarting() { // The change of the load explains the latency.

@@ -12,7 +12,7 @@ const (
 	// budgetBackground and budgetBulk set the shared rate: the second while bulk writes use it.
 	budgetBackground budgetKind = iota
 	budgetBulk
-	// budgetCongestion defers destage.
+	// budgetCongestion defers destage, and limits the bulkWindow.
 	budgetCongestion
 	budgetCount
 )
@@ -21,8 +21,8 @@ const (
 // of the time for which work may make commits slow. That share is below 1%, so the factor bounds p99.
 var budgetPolicies = [budgetCount]struct{ factor, slowShare, initialRate float64 }{
 	budgetBackground: {factor: 1.15, slowShare: 0.008, initialRate: defaultRate},
-	budgetBulk:       {factor: 1.8, slowShare: 0.008, initialRate: 2 * defaultRate},
-	budgetCongestion: {factor: 3, slowShare: 0.004},
+	budgetBulk:       {factor: 1.8, slowShare: 0.008, initialRate: defaultRate},
+	budgetCongestion: {factor: 3, slowShare: 0.004, initialRate: maxWindowRate},
 }
 
 const (
@@ -32,8 +32,8 @@ const (
 	referenceRiseTime                             = 15 * time.Second
 	// The tail latency is the mean plus deviationCount mean deviations, which is close to p99.
 	deviationCount = 5
-	// minTailSeconds keeps the budget above the wake-up of a thread.
-	minTailSeconds = 0.001
+	// minTailSeconds keeps budgetCongestion above the cost of one bulkWindow.
+	minTailSeconds = 0.002
 	// maxCommitInterval bounds the time that one commit represents.
 	maxCommitInterval = 10 * time.Millisecond
 	// maxRateStep bounds the logarithm of one decrease, so that a single stall, which may have any cause, only halves a rate.

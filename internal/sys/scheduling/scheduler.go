@@ -24,12 +24,13 @@ var classWeights = [classCount]int64{ClassBulk: 2, ClassDestage: 1, ClassRepair:
 
 // Scheduler decides when the work of one node runs that can wait for its commits. It is safe for concurrent use.
 //
-// Its controller sets one shared rate, which the classes divide by weight, and the flows of a class equally. Only the deadline of a flow adds to it.
+// Its controller sets one shared rate, which the classes divide by weight, and the flows of a class equally. Only the deadline of a flow and the bulkWindow add to it.
 // A nil Scheduler is that of a node that is always idle.
 type Scheduler struct {
 	mutex      sync.Mutex
 	controller controller
 	shared     tokenBucket
+	window     bulkWindow
 	classes    [classCount]classState
 	// virtualTime is that of the group that was served last, before its quantum.
 	virtualTime int64
@@ -129,7 +130,9 @@ func (s *Scheduler) addWaitingFlow(f *Flow) {
 // dispatchGrants refills the buckets, grants what they permit, and sets the timer for the rest.
 func (s *Scheduler) dispatchGrants(now time.Time) {
 	s.controller.advanceInterval(now)
-	s.shared.refillTokens(now, s.controller.getRate(now), tokenLifetime)
+	sharedRate, windowRate := s.controller.getRates(now)
+	s.shared.refillTokens(now, sharedRate, tokenLifetime)
+	s.window.limit.refillTokens(now, windowRate, tokenLifetime)
 	if len(s.waitingFlows) == 0 {
 		return
 	}
@@ -196,16 +199,18 @@ func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) 
 	case !s.mustYield(f, now) || f.maxDelay > 0 && now.Sub(startTime) >= f.maxDelay:
 	case f.floor.hasTokens():
 		f.floor.balance -= float64(byteCount)
+	case s.window.isOpen(f) && s.window.limit.hasTokens():
+		s.window.limit.balance -= float64(byteCount)
+		s.controller.noteGrant(now)
+		s.advanceVirtualTime(f, 0, byteCount)
 	case s.shared.hasTokens() && s.canUseSharedRate(f, now):
 		s.shared.balance -= float64(byteCount)
-		s.controller.noteGrant(now, f.class)
-		s.dropIdleCredit(f)
-		s.virtualTime, f.group.flowVirtualTime = f.group.virtualTime, f.virtualTime
-		f.group.virtualTime += int64(byteCount) / classWeights[f.class]
-		f.virtualTime += int64(byteCount)
+		s.controller.noteSharedGrant(now, f.class)
+		s.advanceVirtualTime(f, byteCount, byteCount)
 	default:
 		return false
 	}
+	s.window.noteGrant(f, byteCount)
 	if f.lastGrantTime = now; f.class == ClassBulk {
 		s.controller.lastBulkGrantTime = now
 	}
@@ -213,6 +218,15 @@ func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) 
 	state.grantedBytes.Add(float64(byteCount))
 	state.waitSeconds.Add(now.Sub(startTime).Seconds())
 	return true
+}
+
+func (s *Scheduler) advanceVirtualTime(f *Flow, groupBytes, flowBytes int) {
+	if s.dropIdleCredit(f); groupBytes > 0 {
+		s.virtualTime = f.group.virtualTime
+	}
+	f.group.flowVirtualTime = f.virtualTime
+	f.group.virtualTime += int64(groupBytes) / classWeights[f.class]
+	f.virtualTime += int64(flowBytes)
 }
 
 // dropIdleCredit keeps a flow or a group that has been idle from taking the whole rate afterwards.
@@ -232,6 +246,9 @@ func (s *Scheduler) resetTimer(now time.Time) {
 	for _, f := range s.waitingFlows {
 		if delay = f.floor.computeDelay(delay); s.canUseSharedRate(f, now) {
 			delay = s.shared.computeDelay(delay)
+		}
+		if s.window.isOpen(f) {
+			delay = s.window.limit.computeDelay(delay)
 		}
 		if f.maxDelay > 0 {
 			delay = min(delay, f.maxDelay-now.Sub(f.waiting[0].startTime))

@@ -20,7 +20,7 @@ func (s *Scheduler) registerMetrics(registerer prometheus.Registerer) {
 	}, func() float64 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.controller.getPermittedRate(time.Now())
+		return s.controller.getSharedRate(time.Now())
 	})
 	for class := range classCount {
 		s.classes[class].waitSeconds, s.classes[class].grantedBytes = waitSeconds.WithLabelValues(class.String()), grantedBytes.WithLabelValues(class.String())

@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/sys/poller"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 	"github.com/varve-storage/varve/internal/volumes/volume/record"
 )
@@ -25,6 +26,8 @@ const (
 	hysteresisDivisor = 3
 	// That fraction also applies once a volume has written minLargeRunBytes without a write of a commit's size.
 	minLargeRunBytes = 4 << 20
+	// Beside commits, the scheduler keeps the queue of such a volume short, and the log is theirs.
+	pacedDivisor = 12
 	// A group that is not full waits, and grows, while directPipelineDepth puts are in flight.
 	directPipelineDepth = 2
 	// minStagingBytes is the least length of the staged requests at which further ones wait.
@@ -92,6 +95,9 @@ func (g *directGroup) releaseBuffers() {
 
 // encodeWrite compresses data. A bulk write is one that gains more from a direct put than it loses to the extra round trip.
 func (s *stager) encodeWrite(offset block.Offset, data []byte) request {
+	if len(data) > scheduling.QuantumBytes {
+		poller.LeaveLoop()
+	}
 	s.updateQueueDepth(len(data))
 	encoded := request{dataBytes: len(data), isBulk: s.hasDeepQueue.Load() && len(data) >= block.Size}
 	if encoded.isBulk && s.canPutDirectly() {
@@ -109,7 +115,10 @@ func (s *stager) updateQueueDepth(addedBytes int) {
 	} else {
 		s.largeRunBytes.Store(0)
 	}
-	if s.hasDeepQueue.Load() || s.largeRunBytes.Load() > minLargeRunBytes {
+	switch isLargeRun := s.largeRunBytes.Load() > minLargeRunBytes; {
+	case isLargeRun && s.config.Scheduler.HasCommits():
+		threshold /= pacedDivisor
+	case isLargeRun || s.hasDeepQueue.Load():
 		threshold /= hysteresisDivisor
 	}
 	s.hasDeepQueue.Store(threshold > 0 && int(s.sequencer.queuedBytes.Load())+addedBytes >= threshold)

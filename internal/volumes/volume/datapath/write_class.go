@@ -26,6 +26,8 @@ const (
 type bulkGate struct {
 	flow                          *scheduling.Flow
 	lastCommitTime, lastGrantTime time.Time
+	// hasGrantedWrites lasts from a grant until the volume has no unacknowledged write.
+	hasGrantedWrites bool
 }
 
 func isCommit(dataBytes int, queuedBytes int64) bool {
@@ -37,6 +39,10 @@ func isCommit(dataBytes int, queuedBytes int64) bool {
 func (g *bulkGate) noteAcknowledgement(acknowledged *request, queuedBytes int64) {
 	if acknowledged.isShallow && isCommit(acknowledged.dataBytes, queuedBytes) {
 		g.lastCommitTime = time.Now()
+	}
+	if g.hasGrantedWrites && queuedBytes == 0 {
+		g.hasGrantedWrites = false
+		g.flow.NoteCompletion()
 	}
 }
 
@@ -69,7 +75,7 @@ func (g *bulkGate) tryPass(t *ticket, queuedBytes int64) time.Duration {
 	if !t.bulkGrant.IsGranted() {
 		return untilNotified
 	}
-	t.bulkGrant, g.lastGrantTime = nil, time.Now()
+	t.bulkGrant, g.lastGrantTime, g.hasGrantedWrites = nil, time.Now(), true
 	return 0
 }
 

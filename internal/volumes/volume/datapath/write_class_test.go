@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/sys/scheduling"
+	"github.com/varve-storage/varve/internal/sys/scheduling/schedulingtest"
 )
 
 func TestOnlyAFastAndDeepQueueIsAStream(t *testing.T) {
@@ -58,5 +59,22 @@ func TestSmallWritesAmongBulkWritesAreNotLoggedAsCommits(t *testing.T) {
 		require.Zero(t, gate.tryPass(&ticket{dataBytes: 1 << 20}, 0))
 		gate.noteAcknowledgement(&request{dataBytes: 4096, isShallow: true}, 0)
 		require.Equal(t, scheduling.ClassForeground, gate.selectLogClass(), "the volume has a commit")
+	})
+}
+
+func TestNextBulkWriteStartsWhenTheQueueIsEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := schedulingtest.NewBusyScheduler(t.Context())
+		scheduler.ObserveLatency(scheduling.StageWriter, time.Millisecond)
+		time.Sleep(100 * time.Millisecond)
+		gate := bulkGate{flow: scheduler.NewFlow(scheduling.ClassBulk)}
+		waiting := &ticket{dataBytes: scheduling.BulkWindowBytes}
+		for gate.tryPass(waiting, 0) == 0 { // The ticket keeps no state once it has passed.
+			require.Nil(t, waiting.bulkGrant)
+		}
+		gate.noteAcknowledgement(&request{dataBytes: scheduling.BulkWindowBytes}, scheduling.BulkWindowBytes)
+		require.NotZero(t, gate.tryPass(waiting, scheduling.BulkWindowBytes))
+		gate.noteAcknowledgement(&request{dataBytes: scheduling.BulkWindowBytes}, 0)
+		require.Zero(t, gate.tryPass(waiting, 0))
 	})
 }
