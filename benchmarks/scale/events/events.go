@@ -66,6 +66,7 @@ var events = []event{
 		},
 		run: func(a *agedCluster, ctx context.Context) error { return a.startLastNodes(ctx, a.nodeCount) },
 	},
+	{name: "status", run: runClusterCommand("status")},
 	{name: "scrub", run: runClusterCommand("scrub")},
 	{name: "empty-disk", prepare: (*agedCluster).emptyDisk, run: startNodes(1)},
 }
@@ -99,6 +100,9 @@ func measureEvents(ctx context.Context, c *cluster, output io.Writer) error {
 			return err
 		}
 		a.probes.uris = append(a.probes.uris, uri)
+	}
+	if err := a.createClones(ctx); err != nil {
+		return err
 	}
 	fmt.Fprintf(output, rowFormat, "event", "M copies", "seconds", "CPU s", "read MB", "wrote MB", "disk read", "disk wrote", "packs MB", "relocated", "peak MiB", "p99 ms", "errors")
 	for _, millions := range c.millionsOfCopies {

@@ -21,6 +21,7 @@ import (
 )
 
 type options struct {
+	cloneCount            int
 	binaryPath, directory string
 	nodeCount             int
 	nodeArguments         []string
@@ -66,6 +67,7 @@ func newCommand() *cobra.Command {
 	flags := command.PersistentFlags()
 	flags.StringVar(&o.directory, "dir", os.TempDir(), "directory in which the cluster is created")
 	flags.IntVar(&o.nodeCount, "nodes", 6, "node processes")
+	flags.IntVar(&o.cloneCount, "volumes", 0, "further small volumes, which are detached")
 	flags.StringSliceVar(&o.nodeArguments, "node-flags", nil, "further flags of the nodes, such as --repair-rate=1Gbit")
 	flags.StringSliceVar(&o.metricNames, "metrics", nil, "counters whose increase over all nodes is printed after each row")
 	flags.BoolVar(&o.keepsDirectory, "keep", false, "keep the cluster's directory, with its logs and data")

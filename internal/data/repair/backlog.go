@@ -44,9 +44,11 @@ type backlog struct {
 	queue []id.Partition // Items that can start, most urgent first. Emptied to sort again.
 	// isQueueStale means that an item has become degraded since fillTime.
 	isQueueStale bool
-	fillTime     time.Time
-	runningCount int
-	recount      recountState
+	// hasForeignItems means that work was requested on all partitions since the last takeForeignPartitions.
+	hasForeignItems bool
+	fillTime        time.Time
+	runningCount    int
+	recount         recountState
 	// unnotified has the restarted nodes that are yet to receive the age of this node's last put.
 	unnotified   map[id.Node]id.Boot
 	staleClients staleClients
@@ -145,6 +147,7 @@ func (b *backlog) lockAndRefresh() {
 		}
 		return
 	}
+	b.hasForeignItems = true
 	for partition := range id.Partition(table.GetPartitionCount()) {
 		b.applyChange(previous, partition)
 	}
@@ -221,6 +224,7 @@ func (b *backlog) requestAll() {
 	if b.view == nil {
 		return
 	}
+	b.hasForeignItems = true
 	for partition := range id.Partition(b.view.table.GetPartitionCount()) {
 		item := b.requestWork(partition, false, 0)
 		item.isAwaited, item.isUncompared, item.startedAfterAwait = true, true, false

@@ -53,6 +53,7 @@ func (s *Service) runTasks(ctx context.Context) error {
 	defer running.Wait()
 	for ctx.Err() == nil {
 		membersChanged, tableChanged := s.config.Members.Changed(), s.config.Tables.Changed()
+		s.skipEmptyPartitions(ctx)
 		taskLimit := maxRunningTasks
 		if s.isFilling.Load() {
 			taskLimit = maxFillTasks
@@ -128,24 +129,27 @@ func (b *backlog) startTasks(ctx context.Context, taskLimit int, start func(cont
 // fillQueue leaves equally urgent items in the map's random order, which spreads
 // the nodes over different sources.
 func (b *backlog) fillQueue() (deadline time.Time) {
-	now, urgencies := time.Now(), map[id.Partition]int{}
+	now := time.Now()
 	b.isQueueStale, b.fillTime = false, now
 	areDropsPaused := b.recount.pausesDrops(b.view.members, b.self)
+	var byUrgency [placement.OwnerCount + 2][]id.Partition
+	var holders []holder
 	for partition, item := range b.items {
 		switch {
 		case item.cancel != nil || item.blockedIn == b.view || item.awaitsDrop && areDropsPaused:
 		case !item.notBefore.After(now):
-			b.queue = append(b.queue, partition)
-			holders := b.view.listHolders(partition)
-			if findHolder(holders, b.self).role != roleOwner {
-				holders = nil // Only an owner replaces the copies of holders that are down.
+			if holders = b.view.appendHolders(holders[:0], partition); findHolder(holders, b.self).role != roleOwner {
+				holders = holders[:0] // Only an owner replaces the copies of holders that are down.
 			}
-			urgencies[partition] = computeUrgency(holders, item.isDegraded)
+			urgency := min(computeUrgency(holders, item.isDegraded), len(byUrgency)-1)
+			byUrgency[urgency] = append(byUrgency[urgency], partition)
 		case deadline.IsZero() || item.notBefore.Before(deadline):
 			deadline = item.notBefore
 		}
 	}
-	slices.SortFunc(b.queue, func(x, y id.Partition) int { return cmp.Compare(urgencies[y], urgencies[x]) })
+	for _, partitions := range slices.Backward(byUrgency[:]) {
+		b.queue = append(b.queue, partitions...)
+	}
 	return deadline
 }
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
@@ -63,5 +65,20 @@ func TestOfferEndsWhenTheDiskOfItsOwnerStalls(t *testing.T) {
 		f.Members.UpdateNode(holders[0], func(node *membership.Node) { node.StoreFailedSince = time.Now() })
 		time.Sleep(time.Second)
 		require.False(t, b.hasAwaitedWork())
+	})
+}
+
+func TestEmptyPartitionsOfOtherNodesNeedNoTask(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 10, PartitionCount: 64})
+		node := f.GetNode("n0")
+		table := node.Tables.GetTable()
+		blocks := generateShortBlocks(0, 100)
+		stray := blocks[slices.IndexFunc(blocks, func(b block.Block) bool { return !slices.Contains(node.ListHolders(b.Hash), node.Name) })]
+		f.storeBlocks(node.Name, []block.Block{stray}, 0)
+		started := &Service{config: f.getService(node.Name).config, self: node.Name, backlog: newBacklog(node.Name, node.Tables, f.Members, false)}
+		started.skipEmptyPartitions(f.ctx)
+		require.ElementsMatch(t, append(table.ListPartitions(node.Name), table.GetPartition(stray.Hash)), started.backlog.getProgress().Pending)
 	})
 }

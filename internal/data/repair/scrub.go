@@ -228,12 +228,17 @@ func runConcurrently(ctx context.Context, taskCount, concurrency int, runTask fu
 
 func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootReference) (result rootScrubResult, err error) {
 	root.walkOptions = c.options
+	runWalk := c.walkSlot.RunOperation
+	if c.baseline != nil && !root.hasImports { // The walk is short, and needs no pin while the baseline is valid.
+		runWalk = func(_ context.Context, _ int, walk func() error) error { return walk() }
+		root.Series = cmp.Or(root.Series, &snapshotSeries{Roots: []block.Hash{root.root}})
+	}
 	_, root.SkipsSources = c.timedOutVolumes.Load(root.Volume)
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		members := c.config.Members.GetSnapshot()
 		worker := cmp.Or(members.SelectOwner(shard), c.self)
 		shard++ // A retry selects anew, because a worker that is cut off or stalled can stay up.
-		err = c.walkSlot.RunOperation(ctx, members.CountNodes(), func() (err error) {
+		err = runWalk(ctx, members.CountNodes(), func() (err error) {
 			ctx, cancel := membership.BindToNode(ctx, c.config.Members, worker, membership.Node.CanOwnWork, errNodeDown)
 			defer cancel(nil)
 			result, err = callWhileStoreIsUp[rootScrubResult](ctx, c.Service, worker, scrubRootMethod, root)

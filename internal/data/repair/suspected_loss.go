@@ -139,6 +139,12 @@ func (s *Service) repeatPostponedWalk(ctx context.Context) error {
 	return err
 }
 
+// HasUncheckedCrashes reports whether a check is due that the start of a collection would extend to all roots.
+func (s *Service) HasUncheckedCrashes() bool {
+	losses := s.diskLosses.getSet()
+	return len(losses.nodes) >= placement.OwnerCount && len(losses.certain) == 0
+}
+
 // WaitUntilLossesAreChecked returns once no walk is due that may have to pull lost blocks from the source of a move.
 func (s *Service) WaitUntilLossesAreChecked(ctx context.Context) error {
 	for {

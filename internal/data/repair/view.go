@@ -59,9 +59,12 @@ func newView(table *placement.Table, members *membership.Snapshot) *view {
 }
 
 // listHolders returns the owners, then the spares, then the former holders.
-func (v *view) listHolders(partition id.Partition) []holder {
+func (v *view) listHolders(partition id.Partition) []holder { return v.appendHolders(nil, partition) }
+
+// appendHolders is listHolders into an empty buffer.
+func (v *view) appendHolders(holders []holder, partition id.Partition) []holder {
 	indexes := v.table.GetHolders(partition)
-	holders := make([]holder, len(indexes))
+	holders = slices.Grow(holders, len(indexes))[:len(indexes)]
 	for slot, index := range indexes {
 		holders[slot] = v.nodes[index]
 		switch {
