@@ -13,8 +13,8 @@ type asyncReader interface {
 	tryStartGetMany(ctx context.Context, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte), done func(error)) (isStarted bool)
 }
 
-// StartGetMany is reader.GetMany with a callback in place of the wait. It blocks only on a stalled disk while
-// poller.IsParallel. done runs once, after the last deliver, and must not block. hashes is retained until then.
+// StartGetMany is reader.GetMany with a callback in place of the wait. It does not block.
+// done runs once, after the last deliver, and must not block. hashes is retained until then.
 //
 // A Client delivers cached blocks during the call, and needs a goroutine only for a search.
 func StartGetMany(ctx context.Context, reader Reader, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte), done func(error)) {
@@ -55,10 +55,6 @@ func (c *Client) queueFetches(fetches []*fetch) {
 		return
 	}
 	poller.NoteMiss()
-	if poller.IsParallel() {
-		c.advanceFetches(fetches, smallGet, true)
-		return
-	}
 	wasEmpty := c.undispatched.addFetches(fetches)
 	if wasEmpty {
 		c.config.Endpoint.StartTask(c.dispatchFetches)

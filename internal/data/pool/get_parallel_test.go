@@ -15,10 +15,10 @@ func TestConcurrentGetsInParallelMode(t *testing.T) {
 	t.Cleanup(missReporter.Wait)
 	missReporter.Go(func() {
 		for t.Context().Err() == nil {
-			poller.NoteMiss()
-			if poller.IsParallel() {
-				time.Sleep(time.Millisecond)
+			for range 200 {
+				poller.NoteMiss()
 			}
+			time.Sleep(time.Millisecond)
 		}
 	})
 	TestConcurrentStartGetManyCallsReadRealFiles(t)

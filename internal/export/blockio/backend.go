@@ -35,7 +35,7 @@ type Backend interface {
 	StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error))
 	// Dispatch submits the writes that were started. The server calls it before it waits.
 	Dispatch()
-	// StartRead fills all of buffer, and waits for nothing, except for a stalled disk while poller.IsParallel.
+	// StartRead fills all of buffer, and waits for nothing.
 	// Calls are concurrent. done runs once, possibly during the call, and does not block. The result
 	// includes the started writes of closed clients, unless they have failed.
 	StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error))

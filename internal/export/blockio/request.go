@@ -6,7 +6,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/bufferpool"
-	"github.com/varve-storage/varve/internal/sys/poller"
 )
 
 // MaxExtentReplyLength is the capacity of the buffer that ExtentEncoder receives.
@@ -155,8 +154,6 @@ func (r *Request) startQuery() {
 		go func() { r.completeQuery(r.replier.(ExtentEncoder).AppendExtents(r.group.ctx, r.allocatePayload()[:0])) }()
 	case r.Length > maxInlineReadLength:
 		go r.startRead()
-	case poller.IsParallel():
-		poller.StartParallel(r.startRead)
 	default:
 		r.startRead()
 	}

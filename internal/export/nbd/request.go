@@ -89,7 +89,7 @@ func (r *request) completeChange(err error) {
 }
 
 func (r *request) sendData(buffer []byte) {
-	isInline := r.connection.queue.CountActiveRequests() < maxInlineDepth || len(buffer) > poller.MaxSerialLength || poller.IsParallel()
+	isInline := r.connection.queue.CountActiveRequests() < maxInlineDepth || len(buffer) > poller.MaxSerialLength
 	if r.connection.features.structuredReplies {
 		header := appendFinalChunkHeader(r.replyHeader[:0], r.cookie, chunkOffsetData, 8+len(buffer))
 		r.sendSuccess(wire.AppendUint64(header, r.offset), buffer, isInline)

@@ -8,7 +8,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/bufferpool"
 	"github.com/varve-storage/varve/internal/store/hashindex"
 	"github.com/varve-storage/varve/internal/sys/fileio"
-	"github.com/varve-storage/varve/internal/sys/poller"
 )
 
 const (
@@ -50,12 +49,9 @@ func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, err
 				buffer.Release()
 				scratch.Release()
 			}
-			switch {
-			case len(entries) > MaxInlineBlockCount:
+			if len(entries) > MaxInlineBlockCount {
 				go e.reader.finishGet(reads, scratch.Bytes, finish)
-			case poller.IsParallel():
-				poller.StartParallel(func() { e.reader.finishGet(reads, scratch.Bytes, finish) })
-			default:
+			} else {
 				e.reader.finishGet(reads, scratch.Bytes, finish)
 			}
 		})

@@ -12,12 +12,11 @@ const (
 	minParallelWork = 160
 	// Work is counted in misses, so 125 MiB/s of received bytes also suffice. See journal/deep-queues.md.
 	bytesPerMiss = 16 << 10
-	// Parallel mode doubles the CPU time of a miss. With fewer cores than this it is no faster.
+	// Several threads add a half to the CPU time of a miss, so they need spare cores.
 	minParallelCoreCount = 16
-	maxExecutorCount     = 64
 )
 
-// workRate detects a rate of misses and received bytes that one thread would limit.
+// workRate detects a rate of misses or received bytes that one thread would limit.
 type workRate struct {
 	// highUntil is a value of readMonotonic.
 	highUntil atomic.Int64
@@ -27,58 +26,30 @@ type workRate struct {
 	count     int
 }
 
-var (
-	// loopWork is nil unless parallel mode is enabled.
-	loopWork      atomic.Pointer[workRate]
-	executorTasks = make(chan func())
-	executorCount atomic.Int64
-)
+type workRates struct{ misses, receivedBytes workRate }
 
-// EnableParallelMode lets IsParallel become true, if coreCount suffices. It replaces the effect of an earlier call.
+// loopWork is nil unless the loop may use several threads.
+var loopWork atomic.Pointer[workRates]
+
+// EnableParallelMode lets the loop use several threads, if coreCount suffices. It replaces the effect of an earlier call.
 func EnableParallelMode(coreCount int) {
 	loopWork.Store(nil)
 	if coreCount >= minParallelCoreCount {
-		loopWork.Store(new(workRate))
+		loopWork.Store(new(workRates))
 	}
 }
-
-// NoteMiss reports a small read that needs a disk or another node.
-func NoteMiss() { noteWork(1) }
 
 // noteReceivedBytes reports one read of a socket. A short one does not count, because those gain most from sharing the loop.
-func noteReceivedBytes(byteCount int) { noteWork(byteCount / bytesPerMiss) }
-
-func noteWork(missCount int) {
-	if rate := loopWork.Load(); rate != nil && missCount > 0 {
-		rate.addWork(readMonotonic(), missCount)
+func noteReceivedBytes(byteCount int) {
+	if rates := loopWork.Load(); rates != nil && byteCount >= bytesPerMiss {
+		rates.receivedBytes.addWork(readMonotonic(), byteCount/bytesPerMiss)
 	}
 }
 
-// IsParallel reports whether handlers should pass their work to other goroutines. The leader then also gives
-// up its role before it runs any, and Defer fails.
-func IsParallel() bool {
-	rate := loopWork.Load()
-	return rate != nil && rate.isHigh(readMonotonic())
-}
-
-// StartParallel is `go function()` on a goroutine that stays, because a new one would grow its stack in each read.
-func StartParallel(function func()) {
-	select {
-	case executorTasks <- function:
-	default:
-		go runExecutor(function)
-	}
-}
-
-func runExecutor(function func()) {
-	function()
-	count := executorCount.Add(1)
-	if count > maxExecutorCount {
-		return
-	}
-	for function := range executorTasks {
-		function()
-	}
+// isParallel reports whether the leader gives up its role before it runs any task.
+func isParallel() bool {
+	rates := loopWork.Load()
+	return rates != nil && rates.receivedBytes.isHigh(readMonotonic())
 }
 
 func (r *workRate) addWork(now time.Duration, missCount int) {
@@ -95,7 +66,7 @@ func (r *workRate) addWork(now time.Duration, missCount int) {
 
 func (r *workRate) isHigh(now time.Duration) bool { return int64(now) < r.highUntil.Load() }
 
-// runParallelIterationLocked is runIterationLocked while IsParallel.
+// runParallelIterationLocked is runIterationLocked while isParallel.
 func (w *worker) runParallelIterationLocked() {
 	w.removeLeaderLocked()
 	if len(w.tasks)-w.nextTask > 1 {

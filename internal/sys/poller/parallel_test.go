@@ -11,7 +11,7 @@ import (
 func TestOnlyLongReadsOfASocketCountAsWork(t *testing.T) {
 	EnableParallelMode(minParallelCoreCount)
 	defer EnableParallelMode(0)
-	rate := loopWork.Load()
+	rate := &loopWork.Load().receivedBytes
 	rate.windowEnd = never - parallelWindow
 	for _, length := range []int{bytesPerMiss - 1, 2 * bytesPerMiss} {
 		socket, peer := createSocketPair(t)
@@ -24,7 +24,7 @@ func TestOnlyLongReadsOfASocketCountAsWork(t *testing.T) {
 		require.NoError(t, writeBytes(peer, make([]byte, 4*minParallelWork*bytesPerMiss)))
 		require.NoError(t, peer.CloseWrite())
 		require.ErrorIs(t, receiveValue(t, result), io.EOF)
-		require.Equal(t, length >= bytesPerMiss, IsParallel(), "reads of %d bytes", length)
+		require.Equal(t, length >= bytesPerMiss, isParallel(), "reads of %d bytes", length)
 	}
 }
 

@@ -3,6 +3,7 @@
 //
 // One worker at a time, the leader, waits for events, and then runs their handlers and the tasks that those defer.
 // If that takes longer than takeoverDelay, another worker becomes the leader, so the loop uses more threads only when it needs them.
+// While reads miss the caches at a high rate, assistants wait for the same events and share the tasks.
 //
 // Invariants:
 //   - A handler or task that blocks delays the others by at most maxTakeoverDelay, plus any wait for a free processor.
@@ -48,9 +49,10 @@ type poller struct {
 	// takeoverTime is zero unless the leader runs tasks.
 	takeoverTime time.Duration
 	// tasks[nextTask:] have not started. There are none while the leader sleeps.
-	tasks    []task
-	nextTask int
-	timers   timerQueue
+	tasks      []task
+	nextTask   int
+	timers     timerQueue
+	assistants assistantState
 	// meanWait is the leader's recent time between the end of an iteration and the next event. It belongs to the leader.
 	meanWait time.Duration
 }

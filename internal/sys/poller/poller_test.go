@@ -33,7 +33,7 @@ func startTask(task func() error) <-chan error {
 	return result
 }
 
-// runInEachMode runs test without a waiting leader, with a sleeping one, with a polling one, and in parallel mode.
+// runInEachMode runs test without a waiting leader, with a sleeping one, with a polling one, with assistants, and in parallel mode.
 func runInEachMode(t *testing.T, test func(*testing.T)) {
 	lastRequestTime.Store(0)
 	t.Run("idle", test)
@@ -46,7 +46,11 @@ func runInEachMode(t *testing.T, test func(*testing.T)) {
 	t.Run("polling", test)
 	EnableParallelMode(minParallelCoreCount)
 	defer EnableParallelMode(0)
-	loopWork.Load().highUntil.Store(int64(never))
+	t.Run("assisted", func(t *testing.T) {
+		startTestAssistants(t)
+		test(t)
+	})
+	loopWork.Load().receivedBytes.highUntil.Store(int64(never))
 	t.Run("parallel", test)
 }
 

@@ -9,7 +9,7 @@ type task struct {
 }
 
 // Defer makes the leader run function after the handlers and tasks that are ready, so that the work of several
-// events can share one system call, and no thread wakes. It fails unless the leader is running tasks.
+// events can share one system call, and no thread wakes. It fails unless the leader or an assistant is running tasks.
 // Any goroutine may call it. function should not block, and may run concurrently with any other task.
 func Defer(function func()) (isDeferred bool) {
 	p := startedPoller.Load()
@@ -18,10 +18,10 @@ func Defer(function func()) (isDeferred bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.takeoverTime != 0 {
+	if isDeferred = p.takeoverTime != 0 || p.assistants.acceptsTasks(); isDeferred {
 		p.tasks = append(p.tasks, task{function: function})
 	}
-	return p.takeoverTime != 0
+	return isDeferred
 }
 
 // StartTask is Defer, or else `go function()`.

@@ -53,7 +53,7 @@ func (p *poller) runWorker() {
 			p.takeoverAlarm.cancelExpiry(readMonotonic())
 			return
 		}
-		if w.hasTaskLocked() && IsParallel() {
+		if w.hasTaskLocked() && isParallel() {
 			w.runParallelIterationLocked()
 		} else {
 			w.runIterationLocked()
@@ -101,6 +101,10 @@ func (w *worker) collectTasksLocked(mayWait bool) {
 	w.mutex.Unlock()
 	events := w.waitForEvents(busyPolling.Load(), deadline)
 	w.mutex.Lock()
+	w.addTasksLocked(events)
+}
+
+func (w *worker) addTasksLocked(events []unix.EpollEvent) {
 	w.lastSource = nil
 	for _, event := range events {
 		if ready := w.sources[event.Fd]; ready != nil {

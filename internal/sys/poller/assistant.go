@@ -1,0 +1,75 @@
+package poller
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// assistantCount workers wait for events beside the leader while misses are frequent. More gain little. See journal/one-read-path.md.
+	assistantCount = 3
+	// maxAssistantSleep is the longest time for which a blocked assistant delays the tasks that it has deferred.
+	maxAssistantSleep = time.Millisecond
+)
+
+// assistantState is guarded by poller.mutex, except for isActive, which only changes under it.
+type assistantState struct {
+	isActive atomic.Bool
+	// runningCount is the number of assistants that run tasks.
+	runningCount int
+}
+
+func (s *assistantState) acceptsTasks() bool { return s.runningCount > 0 && s.isActive.Load() }
+
+// NoteMiss reports a small read that needs a disk or another node.
+func NoteMiss() {
+	p, rates := startedPoller.Load(), loopWork.Load()
+	if p == nil || rates == nil {
+		return
+	}
+	now := readMonotonic()
+	if rates.misses.addWork(now, 1); rates.misses.isHigh(now) && !p.assistants.isActive.Load() {
+		p.startAssistants(&rates.misses)
+	}
+}
+
+func (p *poller) startAssistants(rate *workRate) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if wasActive := p.assistants.isActive.Swap(true); !wasActive {
+		go p.superviseAssistants(rate)
+	}
+}
+
+// superviseAssistants ends as a worker, so that a leader runs the tasks that blocked assistants have left.
+func (p *poller) superviseAssistants(rate *workRate) {
+	isStopped := new(atomic.Bool)
+	for range assistantCount {
+		go (&worker{poller: p}).runAssistant(isStopped)
+	}
+	for rate.isHigh(readMonotonic()) {
+		time.Sleep(parallelWindow)
+	}
+	isStopped.Store(true)
+	p.mutex.Lock()
+	p.assistants.isActive.Store(false)
+	p.mutex.Unlock()
+	p.runWorker()
+}
+
+// runAssistant takes one event at a time, so that epoll passes the next one to another thread.
+func (w *worker) runAssistant(isStopped *atomic.Bool) {
+	for !isStopped.Load() {
+		events := takeEvents(w.sourceEpoll, w.eventBuffer[:1], maxAssistantSleep)
+		w.mutex.Lock()
+		w.addTasksLocked(events)
+		w.assistants.runningCount++
+		w.runTasksLocked()
+		w.assistants.runningCount--
+		w.mutex.Unlock()
+		yieldProcessor()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timers.setCheckTime(never) // This worker may have taken the event that was to wake the leader.
+}
