@@ -46,6 +46,8 @@ type cluster struct {
 	client   *client.Client
 	catalog  *catalogGroup
 	machines []*machine
+	// clientMachines run client-only nodes, and are not in machines.
+	clientMachines []*machine
 	// addressCount counts the addresses that were ever used. freeAddresses are those without a machine.
 	addressCount  int
 	freeAddresses []string
@@ -93,8 +95,10 @@ func (s *simulation) newCluster(name string, mayUpgrade bool) *cluster {
 
 func (c *cluster) String() string { return c.name }
 
-func (c *cluster) listNames() (names []string) {
-	for _, m := range c.machines {
+func (c *cluster) listNames() []string { return listMachineNames(c.machines) }
+
+func listMachineNames(machines []*machine) (names []string) {
+	for _, m := range machines {
 		names = append(names, string(m.name))
 	}
 	return names
@@ -134,8 +138,9 @@ func (c *cluster) waitUntilHealthy() (status *varvev1.ClusterStatus) {
 		isNotUp := func(node *varvev1.NodeStatus) bool {
 			return node.State != "up" && (node.State != "draining" || !c.hasRestoredCatalog)
 		}
-		if err == nil && (!status.Healthy || len(status.Nodes) != len(c.machines) || slices.ContainsFunc(status.Nodes, isNotUp)) {
-			return fmt.Errorf("%d nodes, problems %q, warnings %q", len(status.Nodes), status.Problems, status.Warnings)
+		nodes := slices.Concat(status.GetNodes(), status.GetClientNodes())
+		if err == nil && (!status.Healthy || len(nodes) != len(c.machines)+len(c.clientMachines) || slices.ContainsFunc(nodes, isNotUp)) {
+			return fmt.Errorf("%d nodes, problems %q, warnings %q", len(nodes), status.Problems, status.Warnings)
 		}
 		return err
 	})

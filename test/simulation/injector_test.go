@@ -38,6 +38,8 @@ type injector struct {
 	damageable []*machine
 	// hasLatentDamage is set while the cluster cannot know that it has lost copies.
 	hasLatentDamage bool
+	// hasClientFailure is set while a clientFailure is in effect.
+	hasClientFailure bool
 	// oldMachine, unless nil, keeps the cluster at version.MinCluster.
 	oldMachine *machine
 }

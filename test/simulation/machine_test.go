@@ -37,6 +37,7 @@ type machine struct {
 	// advertisedAddress defaults to address.
 	advertisedAddress string
 	maxVersion        version.Cluster
+	isClientOnly      bool
 	disk              *simdisk.Disk
 	// savedDisk is an earlier state of disk.
 	savedDisk *simdisk.Disk
@@ -97,6 +98,9 @@ func (m *machine) startNode() {
 		JoinPath: c.joinPath, DataDirectory: dataDirectory, Name: m.name, ListenAddress: m.address, AdvertiseAddress: cmp.Or(m.advertisedAddress, m.address),
 		DirectQueueBytes: &c.directQueueBytes, Logger: slog.New(processLogHandler{c.logger.Handler(), started}), Environment: m.newEnvironment(),
 		DiskCacheBytes: new(uint64(diskCacheBytes)),
+	}
+	if m.isClientOnly {
+		options.IsClientOnly, options.DiskCacheBytes = true, nil
 	}
 	if string(m.host) != string(m.name) {
 		options.Logger = options.Logger.With("host", m.host)

@@ -40,6 +40,7 @@ var scenarios = []scenario{
 	{"catalog-restore", 3, false, (*simulation).runCatalogRestores},
 	{"log-damage", 1, false, (*simulation).runLogDamage},
 	{"standby", 2, false, (*simulation).runStandbys},
+	{"client-only", 2, false, (*simulation).runClientNodes},
 }
 
 func (s *simulation) selectScenario() scenario {
