@@ -68,6 +68,26 @@ func generateSchedule(config Config) iter.Seq[operation] {
 	}
 }
 
+// ScheduledWrite is a write of a workload.
+type ScheduledWrite struct {
+	// Time counts from the start of the warm-up.
+	Time                time.Duration
+	VolumeIndex, Length int
+	IsCommit            bool
+}
+
+// GenerateWrites yields the writes of a valid config in time order.
+func GenerateWrites(config Config) iter.Seq[ScheduledWrite] {
+	return func(yield func(ScheduledWrite) bool) {
+		for next := range generateSchedule(config) {
+			write := ScheduledWrite{next.scheduledAt, int(next.volumeIndex), int(next.length) * block.Size, next.class == classCommit}
+			if next.class != classRead && !yield(write) {
+				return
+			}
+		}
+	}
+}
+
 // drawArrival returns the arrival after previous, for a rate that is constant between the edges of bursts and phases.
 func drawArrival(config Config, random *rand.Rand, previous time.Duration) time.Duration {
 	for {
