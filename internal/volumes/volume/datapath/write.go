@@ -92,6 +92,7 @@ func (w *Writer) startRequest(started request, needsPoolSpace bool) {
 		now := time.Now()
 		started.isShallow = isCommit(started.dataBytes, w.sequencer.queuedBytes.Load())
 		w.tail.stream.noteWrite(now, started.dataBytes, started.isShallow)
+		w.admission.bulk.noteAdmission(started.dataBytes, w.tail.stream.isStreaming(now))
 		if started.isShallow && !w.tail.stream.isStreaming(now) {
 			started.commitStartTime, w.admission.bulk.lastCommitTime = now, now
 		}

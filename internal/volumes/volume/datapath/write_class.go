@@ -14,6 +14,9 @@ const (
 	// commitPriorityDuration is how long after a commit the bulk writes of its volume are not delayed.
 	// Acknowledgements are in order, so the volume's next commit would wait behind them.
 	commitPriorityDuration = 100 * time.Millisecond
+	// A large write after minSmallRunCount small ones has that priority too, unless the volume streams. Its next writes are
+	// probably commits: of an idle volume, or of one with a backlog, which no write finds shallow while pacing maintains it.
+	minSmallRunCount = 64
 	// A volume streams while it writes streamWindowBytes per streamWindowDuration, and less than one in writesPerStreamCommit looks like a commit.
 	// Both conditions are needed: an overloaded database has a deep queue too, and the first writes of a deep queue find it empty.
 	streamWindowBytes     = 32 << 20
@@ -28,10 +31,18 @@ type bulkGate struct {
 	lastCommitTime, lastGrantTime time.Time
 	// hasGrantedWrites lasts from a grant until the volume has no unacknowledged write.
 	hasGrantedWrites bool
+	// smallRunCount counts the writes since the last large one.
+	smallRunCount int
 }
 
 func isCommit(dataBytes int, queuedBytes int64) bool {
 	return dataBytes <= maxCommitBytes && queuedBytes < maxCommitBytes
+}
+
+func (g *bulkGate) noteAdmission(dataBytes int, isStreaming bool) {
+	if g.smallRunCount++; dataBytes > maxCommitBytes || isStreaming {
+		g.smallRunCount = 0
+	}
 }
 
 // noteAcknowledgement recognizes the commits of a volume that streams, as a database does that flushes
@@ -66,6 +77,9 @@ func (g *bulkGate) selectLogClass() scheduling.Class {
 // tryPass returns zero, or untilNotified while t waits for t.bulkGrant.
 func (g *bulkGate) tryPass(t *ticket, queuedBytes int64) time.Duration {
 	if t.bulkGrant == nil {
+		if t.dataBytes > maxCommitBytes && g.smallRunCount >= minSmallRunCount {
+			g.lastCommitTime = time.Now()
+		}
 		isBulk := t.dataBytes > maxCommitBytes || queuedBytes > minBulkQueueBytes
 		if !isBulk || g.selectFlow() == nil {
 			return 0

@@ -78,3 +78,29 @@ func TestNextBulkWriteStartsWhenTheQueueIsEmpty(t *testing.T) {
 		require.Zero(t, gate.tryPass(waiting, 0))
 	})
 }
+
+func TestLargeWriteAfterManySmallOnesIsNotPaced(t *testing.T) {
+	const largeBytes = 1 << 20
+	for name, load := range map[string]struct {
+		smallCount  int
+		isStreaming bool
+		expected    scheduling.Class
+	}{
+		"queue with a backlog": {255, false, scheduling.ClassForeground},
+		"import":               {4, false, scheduling.ClassBulk},
+		"stream":               {255, true, scheduling.ClassBulk},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := bulkGate{flow: scheduling.NewScheduler(nil).NewFlow(scheduling.ClassBulk)}
+			for range 32 {
+				for range load.smallCount {
+					gate.noteAdmission(4096, load.isStreaming)
+				}
+				time.Sleep(commitPriorityDuration)
+				require.Zero(t, gate.tryPass(&ticket{dataBytes: largeBytes}, maxCommitBytes))
+				gate.noteAdmission(largeBytes, load.isStreaming)
+				require.Equal(t, load.expected, gate.selectFlow().GetClass(), name)
+			}
+		})
+	}
+}
