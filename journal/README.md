@@ -144,3 +144,15 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [The documented caveats of release 0.1.0](documented-caveats.md).
 - [Design review before the first release](design-review.md).
 - [Review against NBD, CSI, etcd and the kernel](specification-review.md).
+
+## Measurements of earlier releases
+
+- [Writes and reads against Vitastor and Ceph](measurements/writes-and-peers.md).
+- [Commit latency at peak load](measurements/peak.md).
+- [Reads](measurements/reads.md).
+- [Block devices](measurements/devices.md).
+- [Each feature](measurements/features.md).
+- [Moves](measurements/moves.md).
+- [Clusters of up to 400 nodes](measurements/scale.md).
+- [The time index](measurements/time-index.md).
+- [The hash index](measurements/hash-index.md).

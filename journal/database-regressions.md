@@ -3,7 +3,7 @@
 ## Problem
 
 Single runs on XFS showed a cold MariaDB scan of 1.17 s against 0.32, and 576 commits/s against 754. Temporary code recorded every metric of both versions each 200 ms.
-Five nodes and the database shared 8 vCPUs and one disk. Runs lasted 4 s on 64 MiB, and each figure here is one run. [The final figures](../docs/performance/devices.md#databases) are in the docs.
+Five nodes and the database shared 8 vCPUs and one disk. Runs lasted 4 s on 64 MiB, and each figure here is one run. [The final figures](measurements/devices.md#databases) are in the docs.
 
 ## A volume yielded to itself
 

@@ -67,4 +67,4 @@ On five machines all four pairs were worse, by less than the runs differed from 
 
 - At depth 128, p99 and the longest write on separate machines, and the rate on one shared disk, are still worse than in 0.1.0.
 - A small volume beside that load had a p50 of 7 to 8 ms, against 5 to 6 in 0.1.0, at a similar p99. There it had its own members and four copies.
-- Cold reads on 32 cores were [measured again](../docs/performance/reads.md), but not profiled. Parallel mode for scans made no difference beyond the noise: 836 against 767 MiB/s.
+- Cold reads on 32 cores were [measured again](measurements/reads.md), but not profiled. Parallel mode for scans made no difference beyond the noise: 836 against 767 MiB/s.

@@ -73,5 +73,5 @@ replay of its own, which every restore would exercise and which these tests do n
 
 ## Result
 
-On the one machine of 8 vCPUs, [no database is measurably faster](../docs/performance/devices.md#databases) than on 0.1.0, and the p99 of Redis was worse in all three rounds, which [later runs](database-regressions.md) did not repeat.
+On the one machine of 8 vCPUs, [no database is measurably faster](measurements/devices.md#databases) than on 0.1.0, and the p99 of Redis was worse in all three rounds, which [later runs](database-regressions.md) did not repeat.
 The 150 µs that a raw write gained did not show. Throttling should matter only where reads take over 2 ms; databases were not measured on separate machines.

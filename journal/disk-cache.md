@@ -41,5 +41,5 @@ only while there is plenty, and small disks get no cache.
 
 ## Results
 
-[Reads](../docs/performance/reads.md#repeated-reads) has the series. Two earlier single runs gave a p50 of 111 against 350 µs for 0.1.0, and 930 against 1,548 µs while the host was
+[Reads](measurements/reads.md#repeated-reads) has the series. Two earlier single runs gave a p50 of 111 against 350 µs for 0.1.0, and 930 against 1,548 µs while the host was
 stealing CPU time from the reader's machine.

@@ -24,7 +24,7 @@ killed at 1 GiB in two of three runs.
 
 ## Results
 
-`docs/performance/hash-index.md` has the comparison at 200 million keys. Pebble also needs only one read per get, which we had not expected,
+`journal/measurements/hash-index.md` has the comparison at 200 million keys. Pebble also needs only one read per get, which we had not expected,
 but its blocks are not aligned, so each read is two pages. It is 15% smaller on disk, and opens faster because it loads nothing.
 
 | Change alone, three alternating runs, CPU µs | Before | After |

@@ -39,7 +39,7 @@ Four is the default for batches up to 32 KiB. On one shared disk it costs about 
 ## A local copy or none
 
 The writer's node is the first member of its log. That saves a network copy, but every write then syncs the local disk, which may
-be slow. `--log-avoid-local-copy` ranks that node last instead. Both ran as in [On separate machines](../docs/performance.md#on-separate-machines),
+be slow. `--log-avoid-local-copy` ranks that node last instead. Both ran as in [On separate machines](measurements/writes-and-peers.md#on-separate-machines),
 with the flag on every node. Cells are the three alternating rounds, in ms.
 
 | Eight 4-core machines | Commit p50 | p99 | CPU µs per write |

@@ -1,6 +1,6 @@
 # Pulling blocks over the link
 
-After a cut-over every read misses. [The measurements](../docs/performance/moves.md) have the method and all runs; each gain below is
+After a cut-over every read misses. [The measurements](measurements/moves.md) have the method and all runs; each gain below is
 against plain demand paging over 30 ms, which reached 14 to 19% of the former throughput after 40 s.
 
 | Mechanism alone | Gain | Cost |
@@ -73,7 +73,7 @@ lacks its catalog; this way only calls that take more than 2 s move to another a
 ## Busy and small machines
 
 "Local" shared 16 or 32 cores with other jobs at a load average of 20 to 520, and "one VM" had 8 cores. "Separate" was ten 4-core VMs with disks, up to 10% steal time,
-a tunnel of 2 ms a round trip that used their cores, and volumes of 640 MiB and 2 GiB. An [idle machine](../docs/performance/moves.md) later met all goals but the neighbors', with one run at 30.04 s.
+a tunnel of 2 ms a round trip that used their cores, and volumes of 640 MiB and 2 GiB. An [idle machine](measurements/moves.md) later met all goals but the neighbors', with one run at 30.04 s.
 
 | Setup | Cut-over | Command to 90% of the former throughput, held for 3 s | Cold miss p50; p99 | Neighbors' commit p99, during / before | Mean link use |
 | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Scale: from 10 to 1,000 machines
 
-Current figures and the method are in [docs/performance/scale.md](../docs/performance/scale.md). Each figure here is from one run unless stated.
+Current figures and the method are in [journal/measurements/scale.md](measurements/scale.md). Each figure here is from one run unless stated.
 
 ## The first run was saturated
 

@@ -7,7 +7,7 @@ and 19.7 s on disks capped below the demand. Destage never yielded. Repair, the 
 a fixed share of the time, and none looked at latency.
 
 Figures are commit p99 in ms from `benchmarks/peak`, on nine or ten such machines. They are **single runs**, of 24 to 60 s, and single machines lost up to 48% of their
-time to their hosts. Only large differences mean anything. [The final figures](../docs/performance/peak.md) are in the docs.
+time to their hosts. Only large differences mean anything. [The final figures](measurements/peak.md) are in the docs.
 
 ## What each step gained
 

@@ -1,6 +1,6 @@
 # Write latency: roofline and tuning trials
 
-[docs/performance.md](../docs/performance.md) has the current figures.
+[docs/performance.md](measurements/writes-and-peers.md) has the current figures.
 
 ## Problem
 

@@ -1,4 +1,4 @@
-// Command moves measures a move under load. docs/performance/moves.md describes the method.
+// Command moves measures a move under load. journal/measurements/moves.md describes the method.
 //
 // By default it starts two local clusters with an emulated link. With -role source and
 // -role destination it runs beside one node of each of two existing clusters, and -role

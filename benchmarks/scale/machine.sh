@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One machine's share of a scale test. docs/performance/scale.md describes the method.
+# One machine's share of a scale test. journal/measurements/scale.md describes the method.
 set -euo pipefail
 
 if (($# < 4)); then

@@ -1,7 +1,7 @@
 // Command indexscale measures the time index on a fully populated volume as its
 // history grows. It drives the real index with generated entries, and stores the
 // pages in one file, with merges, trimming and garbage collection running.
-// docs/performance/time-index.md has the results.
+// journal/measurements/time-index.md has the results.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Command pebbleindex compares Pebble with internal/store/hashindex as the hash index of a node.
 // Run it once with -load, and then without or with -puts, to measure the index that it left in -directory.
-// docs/performance/hash-index.md has the results.
+// journal/measurements/hash-index.md has the results.
 package main
 
 import (

@@ -9,7 +9,7 @@ Kernel NBD has run only under software emulation and has no figures.
 go run ./benchmarks/databases --dir /var/tmp --filesystem ext4 --scenarios latency,rate --duration 8s --data-mib 128 --rate-factor 0.5 old=BINARY new=BINARY
 ```
 
-[The method](../benchmarking.md#databases), on one VM with 8 vCPUs and one disk for five nodes, the database and its clients. Medians and ranges of three alternating runs of only 8 s.
+[The method](../../docs/benchmarking.md#databases), on one VM with 8 vCPUs and one disk for five nodes, the database and its clients. Medians and ranges of three alternating runs of only 8 s.
 Ceph 16.2 had five OSDs on the same VM, and ran before the others, through `qemu-nbd`, which cost it 8 to 21% in raw writes.
 
 | Commits/s | One local copy | 0.1.0 | This version | Ceph |
@@ -26,7 +26,7 @@ Ceph 16.2 had five OSDs on the same VM, and ran before the others, through `qemu
 | etcd at 350/s | 4.6 (4.5 to 5.0) | 7.3 (7.3 to 7.6) | 6.8 (6.6 to 7.7) | 51 (37 to 651) |
 | Redis at 1,000/s | 3.2 (2.2 to 3.8) | 5.1 (3.5 to 6.9) | 7.3 (3.8 to 8.9) | 123 (27 to 1,910) |
 
-On XFS, with `--duration 4s --data-mib 64`, on the same VM at a time of less variance. Ranges of three alternating runs; [some figures are worse](../../journal/database-regressions.md#open) than those of 0.1.0.
+On XFS, with `--duration 4s --data-mib 64`, on the same VM at a time of less variance. Ranges of three alternating runs; [some figures are worse](../database-regressions.md#open) than those of 0.1.0.
 
 | | PostgreSQL: 0.1.0 | This version | MariaDB: 0.1.0 | This version |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Time index performance
 
-The [time index](../formats/timeindex.md) was measured alone, on a 32-core AMD EPYC machine that other jobs were loading.
+The [time index](../../docs/formats/timeindex.md) was measured alone, on a 32-core AMD EPYC machine that other jobs were loading.
 Each figure is from one run.
 
 ## As history grows

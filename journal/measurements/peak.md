@@ -2,7 +2,7 @@
 
 ## Method
 
-[`benchmarks/peak`](../benchmarking.md#peak-load-and-faults) ran on ten virtual machines, each with four AMD EPYC cores and one virtio disk (ext4 without a journal).
+[`benchmarks/peak`](../../docs/benchmarking.md#peak-load-and-faults) ran on ten virtual machines, each with four AMD EPYC cores and one virtio disk (ext4 without a journal).
 Their network is a single-threaded tunnel that uses those cores, with a round trip of about 2 ms. They lost 2 to 14% of their time to their hosts.
 Settings are the defaults, and 1x is 208 writes/s per node. **Each figure is one run** of at least 60 s, on commit `78c1f53` or shortly before. No read was wrong.
 
@@ -18,7 +18,7 @@ The rows are three alternating rounds.
 
 The capped run with 30 ms had 31% of steal time. Within a burst, the disks write 3.0 bytes per byte; 0.1.0 wrote 5.5 to 5.8.
 At 1x, a write costs 1,500 µs of CPU and 6.8 disk bytes per byte, against 2,150 and 8.5. Those figures omit the third round, in which one node had not drained after 25 s.
-Destage [resumes after 25 s](../log-tails.md#when-destage-runs) of a burst. No longer burst was measured with that bound; 10x for 80 s [probably misses its goal](../../journal/bugs/deferred-destage-delays-encryption-alert.md) of 3.
+Destage [resumes after 25 s](../../docs/log-tails.md#when-destage-runs) of a burst. No longer burst was measured with that bound; 10x for 80 s [probably misses its goal](../bugs/deferred-destage-delays-encryption-alert.md) of 3.
 
 ## Beside other work
 
@@ -31,13 +31,13 @@ The last three rows run at 1x, with 256 MiB stored per node (`--data-mib 256`).
 | A scrub | 6.5 | 7.4 | 1.1 | 1.2 | 50 s | Not measured |
 | The repair of one node | 6.5 | 9.0 | 1.4 | 1.2, **missed** | **22 s** | 10.3; 18 s |
 
-The bulk run of 0.1.0 lasted 40 s, and one of its machines had 44% of steal time. Bulk writers now get little more than [their floor](../scheduling.md#classes),
+The bulk run of 0.1.0 lasted 40 s, and one of its machines had 44% of steal time. Bulk writers now get little more than [their floor](../../docs/scheduling.md#classes),
 and their backlog had grown to 690 MiB by the end of the run.
 
 ## Capacity
 
-A [capacity trial](../benchmarking.md#capacity) at 6x had a p99 of 24.7 ms against its limit of 25, and collection kept up. 0.1.0 had 16 ms at 3x and 28 at 5x,
+A [capacity trial](../../docs/benchmarking.md#capacity) at 6x had a p99 of 24.7 ms against its limit of 25, and collection kept up. 0.1.0 had 16 ms at 3x and 28 at 5x,
 and its collection fell behind at both. No search was run for either.
 
-Failures during a peak, moves, overload, and machines of two cores have no such runs. [The journal](../../journal/scheduler.md) has shorter ones of some.
-Five nodes on one machine have [their own figures](../performance.md#against-release-010).
+Failures during a peak, moves, overload, and machines of two cores have no such runs. [The journal](../scheduler.md) has shorter ones of some.
+Five nodes on one machine have [their own figures](writes-and-peers.md#against-release-010).

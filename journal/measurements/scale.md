@@ -2,8 +2,8 @@
 
 Clusters of 10, 100 and 400 virtual machines ran 10 volumes per node through faults and overload. No promise was violated, and
 the 400-node cluster recovered from both overloads. CPU per write does not grow with the cluster. **Commit p99 at 400 nodes is twice that
-at 10, and the goal is 1.5 times.** No cluster of 1,000 nodes was run; its [placement table](../repair.md#figures) was computed.
-Three clusters at once were run only with an [older version](../../journal/scale.md#three-clusters), and one of them did not recover from an overload.
+at 10, and the goal is 1.5 times.** No cluster of 1,000 nodes was run; its [placement table](../../docs/repair.md#figures) was computed.
+Three clusters at once were run only with an [older version](../scale.md#three-clusters), and one of them did not recover from an overload.
 
 ## Method
 
@@ -107,4 +107,4 @@ and the longest copy of the catalog 1.7 s. That is one run of `go test ./interna
 | `cluster gc`, idle | Five processes of two threads on the shared machine, tmpfs, 5.1 million copies per node, almost no garbage | 8.5 to 8.9 s in three runs |
 | The same at 208 writes/s per node | | 22 s |
 
-[Sizing](../sizing.md) extrapolates these.
+[Sizing](../../docs/sizing.md) extrapolates these.

@@ -6,12 +6,12 @@ go run ./benchmarks/moves -directory /dev/shm FLAGS
 ```
 
 The program starts two local clusters of five nodes with an emulated link of 30 ms, fills a volume with incompressible data, and
-[moves](../moves.md) it under load. Readers fetch scattered 16 KiB pages 2 ms apart, half of them from an eighth of the working
+[moves](../../docs/moves.md) it under load. Readers fetch scattered 16 KiB pages 2 ms apart, half of them from an eighth of the working
 set, beside a log writer. At the destination, 100 reads per second also probe cold blocks, open-loop. Every read is verified.
 
 The link and the working set are scaled together. At 125 Mb/s (1/80), each node carries as much as one of 400 does at 10 Gb/s;
 500 Mb/s (1/20) is four times that. Volumes are scaled by about 1/1,000. **No move has been measured at 10 Gb/s.**
-Lists give every completed run of a build. [The journal](../../journal/move-pulls.md) has earlier builds.
+Lists give every completed run of a build. [The journal](../move-pulls.md) has earlier builds.
 
 | Setup | Hardware (AMD EPYC) |
 | --- | --- |
@@ -34,7 +34,7 @@ Idle, with `-neighbor-rate 1000 -observe 20s`. The neighbors are ten other volum
 destination came 19 s after the command. The link's busiest second used 95% of the budget.
 
 Hydration competes for the processors of a small cluster. On busy or small machines, separate ones included, earlier builds
-[missed the other goals too](../../journal/move-pulls.md#busy-and-small-machines), except the cut-over. There the program runs with `-role source`, `destination` and `report`.
+[missed the other goals too](../move-pulls.md#busy-and-small-machines), except the cut-over. There the program runs with `-role source`, `destination` and `report`.
 
 ## Cut-over
 
@@ -77,6 +77,6 @@ The remaining tables are local.
 
 ## Faults on separate machines
 
-[`varve verify`](../verify.md) ran for 130 s on an eleventh machine, which had a node of each cluster and reached both. The link of 125 Mb/s was
+[`varve verify`](../../docs/verify.md) ran for 130 s on an eleventh machine, which had a node of each cluster and reached both. The link of 125 Mb/s was
 cut for 15 s, and one way for 12 s. A node of each cluster was killed, and another paused for 10 s. The record has 75 moves, 81 restores and
 22,048 acknowledged writes, and no violation at a clock uncertainty of 50 ms.

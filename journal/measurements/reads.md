@@ -16,8 +16,8 @@ The hash index was cached.
 | Bytes from disk | 8,267 | 4,133 |
 
 On a shared machine with 32 cores, short alternating runs gave **0.9 times the rate of 0.1.0** at depth 32 and **0.76 times** in a scan, each for about three quarters of the CPU time,
-and 1.1 times its p50 at depth 1. While other work loaded that machine, the two rates were 0.94 to 1.09 and 0.77 to 0.99 times those of 0.1.0. [The journal](../../journal/one-read-path.md) has the method and the alternatives.
-[Later runs](../performance.md#against-release-010) on 32 cores cover depth 32.
+and 1.1 times its p50 at depth 1. While other work loaded that machine, the two rates were 0.94 to 1.09 and 0.77 to 0.99 times those of 0.1.0. [The journal](../one-read-path.md) has the method and the alternatives.
+[Later runs](writes-and-peers.md#against-release-010) on 32 cores cover depth 32.
 
 ## Repeated reads
 
@@ -27,5 +27,5 @@ at depth 1 in three alternating runs of 60 s. The writer's node owns 60% of the 
 | | p50, µs | p99, µs |
 | --- | --- | --- |
 | 0.1.0 | 371 (301 to 528) | 4,620 (4,555 to 5,079) |
-| With the [disk cache](../architecture.md#caches) | 99 (87 to 148) | 481 (391 to 510) |
+| With the [disk cache](../../docs/architecture.md#caches) | 99 (87 to 148) | 481 (391 to 510) |
 | Local disk, for 2 s | 65 (59 to 67) | 173 (138 to 185) |
