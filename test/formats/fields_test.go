@@ -18,7 +18,10 @@ import (
 	"golang.org/x/tools/go/types/typeutil"
 )
 
-const catalogPackage = "github.com/varve-storage/varve/internal/cluster/catalog"
+const (
+	catalogPackage  = "github.com/varve-storage/varve/internal/cluster/catalog"
+	handoverPackage = "github.com/varve-storage/varve/internal/volumes/migration/handover"
+)
 
 // retiredFieldPattern matches the evidence from which earlier releases inferred moves after a restore. The handover records replace it.
 var retiredFieldPattern = regexp.MustCompile(
@@ -49,9 +52,15 @@ func listStoredFields(t *testing.T) (fields []string) {
 				continue
 			}
 			switch typeutil.StaticCallee(info, call).FullName() {
-			case catalogPackage + ".NewCollection":
-				recordType := result.Type.(*types.Pointer).Elem().(*types.Named).TypeArgs().At(0)
-				fields = appendFields(fields, getConstantPrefix(info, call.Args[1]), recordType)
+			case catalogPackage + ".NewCollection", handoverPackage + ".NewEventLog":
+				resultType := result.Type
+				if pointer, isPointer := resultType.(*types.Pointer); isPointer {
+					resultType = pointer.Elem()
+				}
+				recordType := resultType.(*types.Named).TypeArgs().At(0)
+				if _, isGeneric := recordType.(*types.TypeParam); !isGeneric { // The callers of NewEventLog supply the type and the name.
+					fields = appendFields(fields, getConstantPrefix(info, call.Args[1]), recordType)
+				}
 			case "(" + catalogPackage + ".CacheFile).Save", catalogPackage + ".SaveCacheFile":
 				fields = appendFields(fields, "state file", info.TypeOf(call.Args[len(call.Args)-1]))
 			}
