@@ -174,7 +174,7 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 	for name, end := range postponedUntil {
 		postponedUntil[name] = now.Add(end.Sub(clusterTime))
 	}
-	selection := selectNodes(current, members, c.config.GetDownTimeout(), postponedUntil, now)
+	selection := selectNodesTogether(current, members, c.config.GetDownTimeout(), postponedUntil, now)
 	if table.CountFormerHolders() > MaxTargetCount*table.GetPartitionCount() {
 		selection.postponeJoins(current)
 	}
@@ -186,7 +186,7 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 	if needsReassign && !now.Before(reassignAt) {
 		base := *table
 		base.isZoneLimitRelaxed = isRelaxed
-		next, err = base.Reassign(selection.nodes, selection.suspended)
+		next, err = base.Reassign(selection.nodes, selection.suspended, selection.down...)
 		return next, time.Time{}, err
 	}
 	deadline = getEarliest(selection.expiry, reassignAt)

@@ -30,7 +30,7 @@ func TestMaintenanceOfAZoneLastsUntilItEndsOrAnotherZoneFails(t *testing.T) {
 		snapshot := membership.NewSnapshot(members)
 		return selectNodes(nodes, snapshot, time.Minute, table.FindPostponedNodes(snapshot, nil, now), now)
 	}
-	require.Equal(t, nodeSelection{nodes: nodes, expiry: end}, selectAt(members, now))
+	require.Equal(t, nodeSelection{nodes: nodes, down: []id.Node{"n0", "n1", "n2"}, expiry: end}, selectAt(members, now))
 	require.Equal(t, nodes[3:], selectAt(members, end).nodes)
 
 	destroyed := slices.Clone(members)

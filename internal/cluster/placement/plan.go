@@ -27,8 +27,8 @@ func NewTable(partitionCount int, nodes []Node) (*Table, error) {
 
 // Reassign returns the next version of t, balanced over nodes with as few changed
 // owners as it can find. A node in suspended is expected to return with its
-// data, and then regains the partitions that it owned.
-func (t *Table) Reassign(nodes []Node, suspended []id.Node) (*Table, error) {
+// data, and then regains the partitions that it owned. down has those of nodes that are down.
+func (t *Table) Reassign(nodes []Node, suspended []id.Node, down ...id.Node) (*Table, error) {
 	nodes = slices.SortedFunc(slices.Values(nodes), compareNames)
 	if err := validateNodes(nodes); err != nil {
 		return nil, err
@@ -55,7 +55,9 @@ func (t *Table) Reassign(nodes []Node, suspended []id.Node) (*Table, error) {
 	}
 	next := buildTable(t.Version+1, nodes, rows)
 	next.suspendedSlots, next.isZoneLimitRelaxed = t.collectOwnerSlots(suspended), t.isZoneLimitRelaxed
-	next.inheritSuccessors(t, func(_ id.Partition, former id.Node) bool { return slices.Contains(suspended, former) })
+	next.inheritSuccessors(t, func(_ id.Partition, former id.Node) bool {
+		return slices.Contains(suspended, former) || slices.Contains(down, former)
+	})
 	return next, nil
 }
 

@@ -25,8 +25,23 @@ func ComputeDownTimeout(storedBytes uint64) time.Duration {
 type nodeSelection struct {
 	nodes     []Node // Sorted by name.
 	suspended []id.Node
+	// down has those of nodes that are down.
+	down []id.Node
 	// expiry is when the first selected node that is down times out, or zero.
 	expiry time.Time
+}
+
+// selectNodesTogether is selectNodes, except that the timeout of one node halves that of the others.
+// The nodes of a zone or rack fail within seconds, and each table in between would give slots to dead nodes.
+func selectNodesTogether(current []Node, members *membership.Snapshot, downTimeout time.Duration, postponedUntil map[id.Node]time.Time, now time.Time) nodeSelection {
+	selection := selectNodes(current, members, downTimeout, postponedUntil, now)
+	if slices.ContainsFunc(selection.suspended, func(name id.Node) bool {
+		_, isCurrent := findNode(current, name)
+		return isCurrent
+	}) {
+		return selectNodes(current, members, downTimeout/2, postponedUntil, now)
+	}
+	return selection
 }
 
 // selectNodes selects the active nodes that are up, and those of current that have been down
@@ -50,7 +65,7 @@ func selectNodes(current []Node, members *membership.Snapshot, downTimeout time.
 		case isActive && member.Up:
 			selection.nodes = append(selection.nodes, node)
 		case isActive && isCurrent && now.Before(expiry):
-			selection.nodes = append(selection.nodes, node)
+			selection.nodes, selection.down = append(selection.nodes, node), append(selection.down, node.Name)
 			selection.expiry = getEarliest(selection.expiry, expiry)
 		case isCurrent || (member.Up && member.State == membership.Draining):
 			member.CapacityBytes = node.CapacityBytes

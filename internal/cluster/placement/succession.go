@@ -10,7 +10,7 @@ import (
 
 // The three copies of a put are on targets of one table, and a handoff drops a copy only after the owners of one table have it.
 // So a former holder and a node that became a holder later, its successor, are never both needed for a block's three copies.
-// A full owner also counts the copies of former holders that are up, so only one that is suspended has successors.
+// A full owner also counts the copies of former holders without successors, so only one that is down gets any.
 
 // maskedSlotCount is the number of holders of a partition that can be recorded as successors.
 const maskedSlotCount = 64
@@ -19,6 +19,11 @@ const maskedSlotCount = 64
 // The slots are positions in GetHolders. False is always a safe answer.
 func (t *Table) AreSuccessive(partition id.Partition, slot, otherSlot int) bool {
 	return t.hasSuccessor(partition, slot, otherSlot) || t.hasSuccessor(partition, otherSlot, slot)
+}
+
+// HasSuccessors reports whether the holder in slot is the earlier one of any successive pair.
+func (t *Table) HasSuccessors(partition id.Partition, slot int) bool {
+	return t.successorMasks != nil && t.successorMasks[int(t.offsets[partition])+slot] != 0
 }
 
 func (t *Table) hasSuccessor(partition id.Partition, formerSlot, slot int) bool {

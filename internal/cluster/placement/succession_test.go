@@ -4,10 +4,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/membership"
 )
 
 func TestSuccessiveHoldersWereNeverTargetsOfOneTable(t *testing.T) {
@@ -34,4 +36,37 @@ func TestSuccessiveHoldersWereNeverTargetsOfOneTable(t *testing.T) {
 		}
 	}
 	require.NotZero(t, successiveCount)
+}
+
+func TestHolderThatLosesItsSlotHasSuccessorsOnlyIfItIsDown(t *testing.T) {
+	nodes := makeNodes(12, 3, 1)
+	table, err := makeTable(t, 64, nodes[:6]).Reassign(nodes, nil, nodes[0].Name)
+	require.NoError(t, err)
+	formerCount := 0
+	for partition := range id.Partition(table.GetPartitionCount()) {
+		for slot, name := range table.ListHolders(partition) {
+			isDownFormer := slot >= MaxTargetCount && name == nodes[0].Name
+			require.Equal(t, isDownFormer, table.HasSuccessors(partition, slot))
+			if isDownFormer {
+				formerCount++
+			}
+		}
+	}
+	require.NotZero(t, formerCount)
+}
+
+func TestTimeoutOfOneNodeReplacesThoseThatAreDownHalfAsLong(t *testing.T) {
+	nodes, now := makeNodes(8, 3, 1), time.Now()
+	var members []membership.Node
+	for index, node := range nodes {
+		members = append(members, membership.Node{Name: node.Name, Zone: node.Zone, CapacityBytes: node.CapacityBytes, Up: index > 2})
+	}
+	for index, downtime := range []time.Duration{59 * time.Second, 40 * time.Second, 10 * time.Second} {
+		members[index].DownSince = now.Add(-downtime)
+	}
+	current, snapshot := slices.SortedFunc(slices.Values(nodes), compareNames), membership.NewSnapshot(members)
+	require.Empty(t, selectNodesTogether(current, snapshot, time.Minute, nil, now).suspended)
+	selection := selectNodesTogether(current, snapshot, time.Minute, nil, now.Add(time.Second))
+	require.ElementsMatch(t, []id.Node{nodes[0].Name, nodes[1].Name}, selection.suspended)
+	require.Equal(t, []id.Node{nodes[2].Name}, selection.down)
 }

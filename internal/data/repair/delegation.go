@@ -50,7 +50,8 @@ func (s *Service) delegateEntries(ctx context.Context, source copySource, entrie
 		return err
 	}
 	// Each holder rejects the request unless source.version is the current table.
-	holders := s.backlog.getView().listHolders(source.partition)
+	current := s.backlog.getView()
+	holders := current.listHolders(source.partition)
 	for _, target := range holders {
 		if target.isDown() && target.role != roleFormer { // Otherwise each restart would leave a fourth copy.
 			return fmt.Errorf("node %s is down and not replaced yet", target.name)
@@ -58,8 +59,8 @@ func (s *Service) delegateEntries(ctx context.Context, source copySource, entrie
 	}
 	copyCounts := map[block.Hash]int{}
 	for _, targetRole := range []role{roleOwner, roleFormer, roleSpare} {
-		for _, target := range holders {
-			if target.role != targetRole || target.isDown() || target.name == s.self || len(remaining) == 0 {
+		for slot, target := range holders {
+			if target.role != targetRole || target.isDown() || target.name == s.self || len(remaining) == 0 || current.table.HasSuccessors(source.partition, slot) {
 				continue
 			}
 			if err := s.checkReachable(ctx, target.name); err != nil {

@@ -122,6 +122,10 @@ func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubRe
 	if err != nil {
 		return ScrubReport{}, err
 	}
+	initial, err := s.openDamageCollection().Get(ctx, damageKey)
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return ScrubReport{}, fmt.Errorf("read the result of the last scrub: %w", err)
+	}
 	if err := scrub.scrubRoots(ctx, rootsPerNode*len(table.GetNodes())); err != nil {
 		return ScrubReport{}, fmt.Errorf("scrub: %w", err)
 	}
@@ -129,20 +133,31 @@ func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubRe
 		return ScrubReport{}, err
 	}
 	scrub.report.LostBlockCount = uint64(len(scrub.lost))
-	record := damageRecord{LostBlockCount: len(scrub.lost), Unknown: scrub.report.unknown}
-	record.AwaitsSource = s.getDamage().AwaitsSource && (!scrub.options.PullsData || scrub.report.isInconclusive())
-	if scrub.report.isInconclusive() || scrub.isScoped() { // An earlier loss is not disproved.
-		record.LostBlockCount = max(record.LostBlockCount, s.getDamage().LostBlockCount)
-		if record.Unknown.Count == 0 && (scrub.hasFailedWalk || scrub.isScoped()) {
-			record.Unknown = s.getDamage().Unknown
+	if _, err := s.config.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		current, _, err := s.openDamageCollection().Read(tx, damageKey)
+		if err != nil {
+			return err
 		}
-	}
-	if _, err := s.config.Catalog.Transact(ctx, s.openDamageCollection().PutRecord(damageKey, record)); err != nil {
+		return s.openDamageCollection().Write(tx, damageKey, scrub.mergeDamage(current.Value, current.Revision != initial.Revision))
+	}); err != nil {
 		return ScrubReport{}, fmt.Errorf("record scrub result: %w", err)
 	}
 	slices.Sort(scrub.report.Problems)
 	slices.Sort(scrub.report.Warnings)
 	return scrub.report, nil
+}
+
+// mergeDamage keeps the findings of current that this walk has not disproved. It disproves none if another walk has ended since its start.
+func (c *clusterScrub) mergeDamage(current damageRecord, isNewer bool) damageRecord {
+	merged := damageRecord{LostBlockCount: len(c.lost), Unknown: c.report.unknown}
+	merged.AwaitsSource = current.AwaitsSource && (!c.options.PullsData || c.report.isInconclusive() || isNewer)
+	if c.report.isInconclusive() || c.isScoped() || isNewer {
+		merged.LostBlockCount = max(merged.LostBlockCount, current.LostBlockCount)
+	}
+	if c.hasFailedWalk && c.report.isInconclusive() || c.isScoped() || isNewer {
+		merged.Unknown = cmp.Or(merged.Unknown, current.Unknown)
+	}
+	return merged
 }
 
 func (c *clusterScrub) scrubNode(ctx context.Context, name id.Node) {

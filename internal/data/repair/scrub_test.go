@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
@@ -79,8 +80,14 @@ func TestScrubReportsLostBlocksUntilTheyAreNotRetained(t *testing.T) {
 	for _, owner := range f.listOwners(blocks[49].Hash) {
 		f.corruptCopy(owner, blocks[49].Hash)
 	}
-	report := f.scrubCluster()
+	report, err := f.getService("n0").ScrubCluster(f.ctx)
+	require.NoError(t, err)
 	require.EqualValues(t, 2, report.LostBlockCount)
+	// The three corrupt copies start a walk of the resolver too, which has its own pins.
+	require.Eventually(t, func() bool {
+		losses, err := f.getService("n0").diskLosses.fetchSet(f.ctx)
+		return err == nil && len(losses.nodes) == 0
+	}, testTimeout, time.Millisecond)
 	require.Len(t, report.Problems, 2)
 	require.Eventually(t, func() bool { return f.getService("n0").getDamage().LostBlockCount == 2 }, testTimeout, time.Millisecond)
 	require.False(t, f.getStatus().Healthy)
@@ -280,4 +287,28 @@ func TestScrubChecksTheCurrentRootOfAReplacedPin(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, result.Lost)
 	require.Greater(t, int(result.CheckedCount), len(blocks))
+}
+
+func TestSlowWalkDoesNotEraseTheFindingOfALaterScrub(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newSinglePartitionFixture(t)
+		volume, blocks := f.createVolume(1)
+		f.copyToSource(blocks[0].Hash)
+		f.deleteAllCopies(blocks[0].Hash)
+		f.pullDelay.Store(int64(20 * time.Second))
+		var slowWalk errgroup.Group
+		slowWalk.Go(func() error {
+			_, err := f.getService("n1").checkRetainedBlocks(f.ctx, walkOptions{PullsData: true})
+			return err
+		})
+		time.Sleep(time.Second)
+		require.NoError(t, f.Catalog.CreateSnapshot(f.ctx, catalog.Snapshot{Volume: volume.ID, Name: "lost", Root: block.Hash{1}}))
+		report, err := f.getService("n0").ScrubCluster(f.ctx)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, report.LostBlockCount)
+		require.NoError(t, slowWalk.Wait())
+		synctest.Wait()
+		require.False(t, f.getStatus().Healthy)
+	})
 }

@@ -244,6 +244,9 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	}
 	status.isRepaired, status.diskLosses = len(status.Problems) == 0, slices.Collect(maps.Keys(hasLostDisk))
 	status.areTargetsRepaired = len(status.Problems) == downFormerCount
+	if downFormerCount >= placement.OwnerCount {
+		status.addRetainedHolderWarning(current)
+	}
 	switch certainLossCount := countCertainLosses(current, reports); {
 	case len(hasLostDisk) < placement.OwnerCount:
 	case certainLossCount < placement.OwnerCount:
@@ -271,6 +274,28 @@ func (c *ClusterStatus) addSpaceWarning(stored blockstore.Totals) {
 	}
 	c.Warnings = slices.Insert(c.Warnings, 0, fmt.Sprintf("the repair on %d nodes lacks space for about %s of copies, such as on %s",
 		len(c.spaceFailures), units.FormatBytes(uint64(missingBytes)), c.spaceFailures[0]))
+}
+
+// addRetainedHolderWarning explains why former holders that are down stay in the table.
+func (c *ClusterStatus) addRetainedHolderWarning(current *view) {
+	var example []id.Node
+	partitionCount := 0
+	for partition := range id.Partition(current.table.GetPartitionCount()) {
+		if len(current.table.GetFormerHolders(partition)) < placement.OwnerCount || !current.dependsOnDownHolder(partition, nil) {
+			continue
+		}
+		if partitionCount++; example == nil {
+			for _, candidate := range current.listHolders(partition) {
+				if candidate.mayReturn() {
+					example = append(example, candidate.name)
+				}
+			}
+		}
+	}
+	if partitionCount > 0 {
+		c.Warnings = append(c.Warnings, fmt.Sprintf("in %d partitions, three holders that are down may have the only copies of some blocks, such as nodes %v; "+
+			"start them, or declare them destroyed, which checks all retained blocks", partitionCount, example))
+	}
 }
 
 func (c *ClusterStatus) addDamageProblems(current *view, damage damageRecord) {
