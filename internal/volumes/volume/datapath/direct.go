@@ -24,10 +24,9 @@ const (
 	nodesPerThreshold = 16
 	// Writes stay direct down to this fraction of the threshold. A mixture is slower than either path.
 	hysteresisDivisor = 3
-	// That fraction also applies once a volume has written minLargeRunBytes without a write of a commit's size.
+	// After minLargeRunBytes without a write of a commit's size, that fraction of the threshold suffices. On a node with commits
+	// the log is theirs, so the fraction also shrinks below nodesPerThreshold: a put still has about 100 KiB for each peer.
 	minLargeRunBytes = 4 << 20
-	// Beside commits, the scheduler keeps the queue of such a volume short, and the log is theirs.
-	pacedDivisor = 12
 	// A group that is not full waits, and grows, while directPipelineDepth puts are in flight.
 	directPipelineDepth = 2
 	// minStagingBytes is the least length of the staged requests at which further ones wait.
@@ -115,11 +114,12 @@ func (s *stager) updateQueueDepth(addedBytes int) {
 	} else {
 		s.largeRunBytes.Store(0)
 	}
-	switch isLargeRun := s.largeRunBytes.Load() > minLargeRunBytes; {
-	case isLargeRun && s.config.Scheduler.HasCommits():
-		threshold /= pacedDivisor
-	case isLargeRun || s.hasDeepQueue.Load():
+	isLargeRun := s.largeRunBytes.Load() > minLargeRunBytes
+	if isLargeRun || s.hasDeepQueue.Load() {
 		threshold /= hysteresisDivisor
+	}
+	if isLargeRun && s.config.Scheduler.HasCommits() {
+		threshold = threshold * min(s.config.Members.GetSnapshot().CountNodes(), nodesPerThreshold) / nodesPerThreshold
 	}
 	s.hasDeepQueue.Store(threshold > 0 && int(s.sequencer.queuedBytes.Load())+addedBytes >= threshold)
 }
