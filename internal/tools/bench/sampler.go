@@ -31,7 +31,7 @@ const (
 // counters of the log and the pool. A Sampler that has the kernel's count replaces it.
 const MetricDiskBytes = "disk_written_bytes_total"
 
-// Metrics maps the name of a counter or gauge to its sum over all labels.
+// Metrics maps the name of a counter or gauge to its sum over all labels. NAME_count has the samples of a histogram.
 type Metrics map[string]float64
 
 // Sampler returns the metrics of each node, by node name. Those of a node that did not answer are empty.
@@ -99,6 +99,9 @@ func fetchMetrics(ctx context.Context, url string) (Metrics, error) {
 	for name, family := range families {
 		for _, series := range family.GetMetric() {
 			metrics[name] += series.GetCounter().GetValue() + series.GetGauge().GetValue()
+			if histogram := series.GetHistogram(); histogram != nil {
+				metrics[name+"_count"] += float64(histogram.GetSampleCount())
+			}
 		}
 	}
 	metrics[MetricDiskBytes] = metrics[metricLogWrites] + metrics[metricPoolWrites]
