@@ -76,7 +76,7 @@ func (c *Collection[T]) DeleteListed(ctx context.Context, records []Record[T], o
 	for batch := range slices.Chunk(records, deletionsPerTransaction) {
 		steps := slices.Clone(options)
 		for _, record := range batch {
-			steps = append(steps, func(tx *Transaction) error { return c.assumeRecord(tx, record) }, c.DeleteRecord(record.Key))
+			steps = append(steps, c.AssumeRecord(record), c.DeleteRecord(record.Key))
 		}
 		if _, err := c.catalog.Transact(ctx, steps...); err != nil {
 			return err
@@ -144,6 +144,11 @@ func (c *Collection[T]) Remove(tx *Transaction, key string) error {
 		return err
 	}
 	return tx.deleteKey(entry.Key)
+}
+
+// AssumeRecord returns a step that saves the transaction the first read of record. The commit validates the assumption.
+func (c *Collection[T]) AssumeRecord(record Record[T]) Option {
+	return func(tx *Transaction) error { return c.assumeRecord(tx, record) }
 }
 
 // assumeRecord saves tx the first read of a record. The commit validates the assumption.

@@ -12,6 +12,9 @@ const (
 	maxSendDelayPerNode = 250 * time.Millisecond
 	// minDestageDelayPerNode also applies to a backlog, whose concurrent puts then share their messages.
 	minDestageDelayPerNode = time.Millisecond
+	// In any cluster, destage waits that part of its delay for the puts that start at the same time, as those for standbys do.
+	// Otherwise the first few take all messages in flight, and each further round waits for a sync of its own.
+	alignmentDivisor, maxAlignmentDelay = 12, 40 * time.Millisecond
 )
 
 // putDelay is how long the batches of a put may wait to share messages and syncs.
@@ -32,7 +35,7 @@ func (d putDelay) planBatch(class scheduling.Class, nodeCount int) (deadline tim
 	scale := max(nodeCount-placement.MaxTargetCount, 0)
 	maxSendDelay = min(remaining-min(remaining/2, 2*putGroupDelay), time.Duration(scale)*maxSendDelayPerNode)
 	if class == scheduling.ClassDestage {
-		maxSendDelay = max(maxSendDelay, time.Duration(scale)*minDestageDelayPerNode)
+		maxSendDelay = max(maxSendDelay, time.Duration(scale)*minDestageDelayPerNode, min(remaining, d.maxDelay, maxAlignmentDelay*alignmentDivisor)/alignmentDivisor)
 	}
 	return time.Now().Add(remaining), maxSendDelay
 }

@@ -32,6 +32,8 @@ var (
 	ErrDataLost           = writelog.ErrDataLost
 
 	errNoWriter = transport.NewError(0x0510, "node does not run the writer")
+	// errFlushDeferred is datapath.ErrDeferred.
+	errFlushDeferred = transport.NewError(0x0540, "destage is deferred")
 )
 
 // translateError replaces an error of a lower layer with one of Manager. Commands defer it.

@@ -38,6 +38,8 @@ type flushRequest struct {
 	IsDeferrable bool `cbor:",omitempty"`
 	// IsOptional lets a writer keep a tail whose destage would delay commits, as TrimBefore does.
 	IsOptional bool `cbor:",omitempty"`
+	// PutDelay, unless zero, makes a writer use datapath.Writer.FlushPaced. The request then has no change.
+	PutDelay time.Duration `cbor:",omitempty"`
 	// needsWriter, which is not sent, is set for a change that the writer of an attached volume must apply.
 	needsWriter bool
 }
@@ -95,7 +97,11 @@ func (f *Flusher) flushWriter(ctx context.Context, request flushRequest) error {
 	if request.TrimBefore != 0 || request.IsOptional {
 		flush = writer.FlushInBackground
 	}
-	err = flush(ctx, f.newChange(request))
+	if request.PutDelay == 0 {
+		err = flush(ctx, f.newChange(request))
+	} else if err = writer.FlushPaced(ctx, request.PutDelay); errors.Is(err, datapath.ErrDeferred) {
+		return errFlushDeferred
+	}
 	if isFenced(err) || errors.Is(err, datapath.ErrClosed) {
 		return errNoWriter
 	}

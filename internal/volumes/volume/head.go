@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -82,51 +83,79 @@ func CheckHasHead(volume catalog.Volume) error {
 	return CheckMovable(volume)
 }
 
-// PublishHead publishes the log of a volume, and returns a head whose watermark is after the start of the call.
-// If retain is set, the steps that it returns commit while the head's root is the volume's.
-func (l *Lifecycle) PublishHead(ctx context.Context, volumeID id.Volume, retain func(Head) []catalog.Option) (head Head, _ error) {
-	now, err := l.pins.publishThroughPresent(ctx, volumeID)
+// HeadRequest holds the parameters of PublishHead.
+type HeadRequest struct {
+	Volume id.Volume
+	// PutDelay, unless zero, is how long the writer's puts may wait to share messages and syncs.
+	PutDelay time.Duration
+	// Retain, if set, returns steps that commit while the head's root is the volume's.
+	Retain func(Head) []catalog.Option
+}
+
+// PublishedHead is the result of PublishHead.
+type PublishedHead struct {
+	Head
+	// WriterNode is empty if the volume is detached.
+	WriterNode id.Node
+	// IsDeferred means that a writer with a burst has kept its log, which needs a PutDelay. The watermark is then that of its last publish.
+	IsDeferred bool
+}
+
+// maxHeadPutDelay keeps a paced flush shorter than the time after which its writer counts as stalled.
+const maxHeadPutDelay = writerProgressTimeout / 2
+
+// PublishHead publishes the log of a volume, and returns a head whose watermark is after the start of the call, unless it is deferred.
+func (l *Lifecycle) PublishHead(ctx context.Context, request HeadRequest) (result PublishedHead, _ error) {
+	now, err := l.pins.publishThroughPresent(ctx, flushRequest{Volume: request.Volume, PutDelay: min(request.PutDelay, maxHeadPutDelay)})
+	if result.IsDeferred = errors.Is(err, errFlushDeferred); result.IsDeferred {
+		now, err = 0, nil
+	}
 	if err != nil {
-		return head, err
+		return result, err
 	}
 	// An ambiguity moves from this state to the volume record, so the state is read first.
-	clockState, err := l.retention.ReadState(ctx)
+	clockState, err := l.retention.ReadSharedState(ctx)
 	if err != nil {
-		return head, err
+		return result, err
 	}
 	convertVolume := func(volume catalog.Volume) error {
 		l.pins.epochs.closeLoss(&volume)
 		volume.AmbiguousTimes = append(clockState.ListVolumeAmbiguities(volume), volume.AmbiguousTimes...)
-		head = NewHead(volume, now)
+		if result.Head = NewHead(volume, now); volume.Attachment != nil {
+			result.WriterNode = volume.Attachment.Node
+		}
 		return CheckHasHead(volume)
 	}
-	if retain == nil {
-		volume, err := l.config.Catalog.GetVolume(ctx, volumeID)
+	if request.Retain == nil {
+		volume, err := l.config.Catalog.GetVolume(ctx, request.Volume)
 		err = cmp.Or(err, convertVolume(volume))
-		return head, err
+		return result, err
 	}
-	_, err = l.config.Catalog.Transact(ctx, catalog.RequireVolume(catalog.Volume{ID: volumeID}, convertVolume), func(tx *catalog.Transaction) (err error) {
-		for _, step := range retain(head) {
+	_, err = l.config.Catalog.Transact(ctx, catalog.RequireVolume(catalog.Volume{ID: request.Volume}, convertVolume), func(tx *catalog.Transaction) (err error) {
+		for _, step := range request.Retain(result.Head) {
 			err = cmp.Or(err, step(tx))
 		}
 		return err
 	})
-	return head, err
+	return result, err
 }
 
 // publishThroughPresent returns an instant through which the root of a volume has every write, restore and resize.
-func (p *pinner) publishThroughPresent(ctx context.Context, volumeID id.Volume) (clock.Timestamp, error) {
-	reading, err := clock.ReadConfirmed(ctx, p.config.Clock)
+func (p *pinner) publishThroughPresent(ctx context.Context, request flushRequest) (clock.Timestamp, error) {
+	present, err := p.presentReader.Read(ctx, func(ctx context.Context) (clock.Timestamp, error) {
+		reading, err := clock.ReadConfirmed(ctx, p.config.Clock)
+		if err != nil {
+			return 0, err
+		}
+		return reading.Latest, clock.WaitUntilPast(ctx, p.config.Clock, reading.Latest)
+	})
 	if err == nil {
-		err = clock.WaitUntilPast(ctx, p.config.Clock, reading.Latest)
+		err = p.flusher.resolvePendingStamp(ctx, request.Volume)
 	}
 	if err == nil {
-		err = p.flusher.resolvePendingStamp(ctx, volumeID)
+		err = p.flusher.flushVolume(ctx, request)
 	}
-	if err == nil {
-		err = p.flusher.PublishWrites(ctx, volumeID)
-	}
-	return reading.Latest, err
+	return present, err
 }
 
 // useHead calls use with the state that selectInstant returns, which is pinned during the call. selectInstant must read the record that retains the head.
@@ -174,7 +203,7 @@ func (l *Lifecycle) CloneHead(ctx context.Context, name string, selectInstant fu
 
 // GetHorizon returns the instant before which retention has elapsed in this cluster. It is zero while the cluster is on hold.
 func (r *Registry) GetHorizon(ctx context.Context, retention time.Duration) (horizon clock.Timestamp, isHeld bool, _ error) {
-	state, err := r.retention.ReadState(ctx)
+	state, err := r.retention.ReadSharedState(ctx)
 	return state.GetHorizon(retention), state.Hold, err
 }
 

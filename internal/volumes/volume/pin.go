@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/coalesce"
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -35,6 +36,8 @@ type pinner struct {
 	registry  *Registry
 	epochs    *Epochs
 	flusher   *Flusher
+	// presentReader is shared by the heads that are requested together.
+	presentReader coalesce.Reader[clock.Timestamp]
 }
 
 // pinState pins a root that has the state of a volume at an instant. releasePin must follow.

@@ -32,6 +32,7 @@ import (
 	"github.com/varve-storage/varve/internal/data/writelog"
 	"github.com/varve-storage/varve/internal/export/blockio"
 	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/store/blockstore"
 	"github.com/varve-storage/varve/internal/store/logstore"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
 	"github.com/varve-storage/varve/internal/volumes/migration/handover"
@@ -80,6 +81,18 @@ type testCluster struct {
 	collector *gc.Collector
 	// onSpaceCheck, if set, runs before each batch, and reports whether the pool is nearly full.
 	onSpaceCheck atomic.Pointer[func() bool]
+	syncCount    atomic.Int64
+}
+
+// countingStore counts puts, each of which is one sync.
+type countingStore struct {
+	pool.Store
+	syncCount *atomic.Int64
+}
+
+func (s countingStore) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options blockstore.PutOptions) error {
+	s.syncCount.Add(1)
+	return s.Store.Put(ctx, blocks, generation, options)
 }
 
 // runWithClusters calls test with a source that has an empty volume with retention.
@@ -111,7 +124,10 @@ func (f *fixture) startCluster(name string, clusterVersion version.Cluster) *tes
 	authority, err := pki.NewAuthority(name)
 	require.NoError(f.t, err)
 	c := &testCluster{fixture: f, name: name, authority: authority}
-	c.nodes = pooltest.NewCluster(f.t, pooltest.ClusterOptions{NodeCount: 3, OnStart: c.startComponents})
+	c.nodes = pooltest.NewCluster(f.t, pooltest.ClusterOptions{
+		NodeCount: 3, OnStart: c.startComponents,
+		WrapStore: func(_ id.Node, store pool.Store) pool.Store { return countingStore{store, &c.syncCount} },
+	})
 	_, err = c.Catalog.Transact(f.ctx, catalog.RaiseClusterVersion(clusterVersion))
 	require.NoError(f.t, errors.Join(err, c.Catalog.AdvanceRecount(f.ctx, catalog.RecountComplete)))
 	return c
@@ -150,7 +166,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	})
 	volumes := volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: node.Members, Endpoint: node.Endpoint, Log: log,
-		Pool: node.Client, Index: index, Clock: exactClock{}, Local: exactClock{}, Exporter: exporter, Logger: logger,
+		Pool: node.Client, Index: index, Clock: exactClock{}, Local: exactClock{}, Exporter: exporter, Logger: logger, Scheduler: node.Scheduler,
 	})
 	collector, collectorErr := gc.NewCollector(gc.Config{
 		Self: node.Name, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables, Store: node.Store,

@@ -25,6 +25,8 @@ const (
 	settledPollInterval = time.Minute
 	// reportedFailureCount failures in a row change the state. One is normal when a collection overtakes the fast path.
 	reportedFailureCount = 2
+	// upkeepInterval is the number of heads after which the source stores the watermark, and the GC hold of another follower is deleted.
+	upkeepInterval = 10
 )
 
 // follower advances the head of one standby.
@@ -37,8 +39,10 @@ type follower struct {
 	// isFast selects the path of the next attempt.
 	isFast bool
 	// mayHavePin means that the source may retain a root for this standby.
-	mayHavePin   bool
-	failureCount int
+	mayHavePin                 bool
+	failureCount, requestCount int
+	// writerKey is that of the last headResponse.
+	writerKey uint64
 	// progressTime is when an attempt last stored a batch or a head.
 	progressTime time.Time
 }
@@ -73,8 +77,8 @@ func (s *Service) runFollowers(ctx context.Context) error {
 
 func (f *follower) run(ctx context.Context) {
 	// The random start keeps the followers of a restarted cluster from asking at once.
-	for delay := rand.N(f.Records.cachedStandbys.getPollInterval() / 2); retry.Sleep(ctx, delay) == nil; {
-		start := time.Now()
+	for delay := rand.N(f.getSchedule().interval / 2); retry.Sleep(ctx, delay) == nil; {
+		start, clusterStart := time.Now(), f.readTime()
 		current, err := f.Records.progress.Get(ctx, f.standby.Name)
 		step := f.advanceHead
 		if current.Value.Promotion.To != 0 {
@@ -88,11 +92,15 @@ func (f *follower) run(ctx context.Context) {
 		if f.isFast = err == nil; f.isFast {
 			f.failureCount, f.progressTime = 0, time.Now()
 		}
-		delay = max(f.Records.cachedStandbys.getPollInterval()-time.Since(start), min(time.Duration(f.failureCount)*time.Second/2, maxRetryDelay))
+		delay = max(f.getSchedule().computePause(clusterStart, f.writerKey)-time.Since(start), min(time.Duration(f.failureCount)*time.Second/2, maxRetryDelay))
 		if current.Value.Promotion.IsSettled {
 			delay = settledPollInterval
 		}
 	}
+}
+
+func (s *Service) getSchedule() schedule {
+	return newSchedule(len(s.Records.cachedStandbys.getFeeds()))
 }
 
 func (f *follower) advanceHead(ctx context.Context, current catalog.Record[progress]) error {
@@ -103,11 +111,23 @@ func (f *follower) advanceHead(ctx context.Context, current catalog.Record[progr
 		}
 		defer f.firstCopySlots.Release(1)
 	}
-	head, err := f.requestHead(ctx, previous)
-	if err != nil {
+	request := headRequest{Feed: f.standby.newRequest(), NeedsPin: !f.isFast, ReleasesPin: f.isFast && f.mayHavePin}
+	if f.isFast {
+		request.PutDelay = f.getSchedule().getPutDelay()
+	}
+	f.requestCount++
+	hasUpkeep := request.NeedsPin || request.ReleasesPin || f.requestCount%upkeepInterval == 0
+	if hasUpkeep {
+		request.Watermark = previous.Watermark
+	}
+	response, err := f.requestHead(ctx, request)
+	if err != nil || response.IsDeferred && response.Head.Watermark <= previous.Watermark {
 		return err
 	}
-	steps, err := f.storeHead(ctx, current, head)
+	steps, err := f.storeHead(ctx, current, response.Head)
+	if hasUpkeep {
+		steps = append(steps, catalog.DeletePin(f.standby.HoldPin))
+	}
 	if err == nil {
 		_, err = f.Catalog.Transact(ctx, steps...)
 	}
@@ -131,21 +151,21 @@ func (f *follower) storeHead(ctx context.Context, current catalog.Record[progres
 	if err != nil {
 		return nil, cmp.Or(context.Cause(t.ctx), err)
 	}
-	return append(steps, requireFeed(f.Records.standbys, f.standby), f.Records.replaceProgress(current, next), catalog.DeletePin(f.standby.HoldPin)), nil
+	r := f.Records
+	return append(steps, r.progress.AssumeRecord(current), requireFeed(r.standbys, f.standby), r.replaceProgress(current, next)), nil
 }
 
-func (f *follower) requestHead(ctx context.Context, previous volume.Head) (volume.Head, error) {
-	request := headRequest{Feed: f.standby.newRequest(), Watermark: previous.Watermark, NeedsPin: !f.isFast, ReleasesPin: f.isFast && f.mayHavePin}
+func (f *follower) requestHead(ctx context.Context, request headRequest) (headResponse, error) {
 	f.mayHavePin = f.mayHavePin || request.NeedsPin
-	head, err := callPeer[volume.Head](ctx, f.Service, f.standby.Peer, headTimeout, headMethod, request)
+	response, err := callPeer[headResponse](ctx, f.Service, f.standby.Peer, headTimeout, headMethod, request)
 	if errors.Is(err, errStopped) || errors.Is(err, ErrPeerUnavailable) {
-		return head, err
+		return response, err
 	}
 	if err != nil { // As text, so that a full pool of the source does not count as this cluster's.
-		return head, fmt.Errorf("request to cluster %q: %s", f.standby.Peer, err.Error())
+		return response, fmt.Errorf("request to cluster %q: %s", f.standby.Peer, err.Error())
 	}
-	f.mayHavePin = request.NeedsPin
-	return head, nil
+	f.mayHavePin, f.writerKey = request.NeedsPin, response.WriterKey
+	return response, nil
 }
 
 func (f *follower) checkHead(previous, head volume.Head) error {

@@ -122,11 +122,6 @@ func (c *feedCache) getFeeds() map[id.Move]feed {
 	return nil
 }
 
-// getPollInterval limits the heads that the feeds ask for to 1,000 per second, because each costs both catalogs a commit.
-func (c *feedCache) getPollInterval() time.Duration {
-	return max(time.Second, time.Duration(len(c.getFeeds()))*time.Millisecond)
-}
-
 // requireFeed fails a transaction with catalog.ErrConflict if expected was deleted or promoted.
 func requireFeed(feeds *catalog.Collection[feed], expected feed) catalog.Option {
 	return func(tx *catalog.Transaction) error {

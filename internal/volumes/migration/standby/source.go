@@ -8,28 +8,16 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
-
-// watermarkIntervalCount is the number of heads after which the source stores the standby's watermark.
-const watermarkIntervalCount = 10
 
 // feedRequest names a standby in a call to its other cluster.
 type feedRequest struct {
 	ID      id.Move
 	Name    string
 	Lineage id.Lineage
-}
-
-type headRequest struct {
-	Feed feedRequest
-	// Watermark is that of the standby's head.
-	Watermark clock.Timestamp
-	// NeedsPin makes the source retain the root until a request with ReleasesPin.
-	NeedsPin, ReleasesPin bool `cbor:",omitempty"`
 }
 
 func (f feed) newRequest() feedRequest {
@@ -154,46 +142,10 @@ func (s *Service) handleEnd(ctx context.Context, peer string, request feedReques
 	return struct{}{}, err
 }
 
-func (s *Service) handleHead(ctx context.Context, peer string, request headRequest) (volume.Head, error) {
-	grant, err := s.getGrant(ctx, peer, request.Feed)
-	if err == nil {
-		err = s.recordWatermark(ctx, grant, request.Watermark)
-	}
-	if err == nil && request.ReleasesPin {
-		err = s.Catalog.RemovePin(ctx, grant.Pin)
-	}
-	if err != nil {
-		return volume.Head{}, err
-	}
-	var pinRoot func(volume.Head) []catalog.Option
-	if request.NeedsPin {
-		pinRoot = func(head volume.Head) []catalog.Option {
-			pin := catalog.Pin{ID: grant.Pin, Root: head.Root, Volume: grant.Volume, Purpose: catalog.PinStandbySource}
-			return []catalog.Option{requireFeed(s.Records.grants, grant), catalog.SetPin(pin)}
-		}
-	}
-	head, err := s.Volumes.PublishHead(ctx, grant.Volume, pinRoot)
-	if err = s.translateMissingVolume(grant, err); errors.Is(err, errStopped) {
-		return head, cmp.Or(s.Catalog.RemovePin(ctx, grant.Pin), err)
-	}
-	return head, err
-}
-
 func (s *Service) translateMissingVolume(grant feed, err error) error {
 	if errors.Is(err, catalog.ErrNotFound) || errors.Is(err, volume.ErrDeleted) {
 		return fmt.Errorf("%w: volume %q was deleted in cluster %q, or has moved away", errStopped, grant.Name, s.Cluster)
 	}
-	return err
-}
-
-// recordWatermark lets the source show a lag while the link is down.
-func (s *Service) recordWatermark(ctx context.Context, grant feed, watermark clock.Timestamp) error {
-	r := s.Records
-	stored, err := r.watermarks.Get(ctx, grant.Name)
-	if err = ignoreNotFound(err); err != nil || watermark.Sub(stored.Value) < watermarkIntervalCount*r.cachedGrants.getPollInterval() {
-		return err
-	}
-	_, err = s.Catalog.Transact(ctx, requireFeed(r.grants, grant), r.watermarks.PutRecord(grant.Name, min(watermark, s.readTime())))
 	return err
 }
 

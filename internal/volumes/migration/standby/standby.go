@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/coalesce"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/base/version"
@@ -90,6 +91,7 @@ type Config struct {
 type Service struct {
 	Config
 	firstCopySlots *semaphore.Weighted
+	gcStateReader  coalesce.Reader[catalog.GCState]
 }
 
 // NewService registers the service's methods on config.Link.

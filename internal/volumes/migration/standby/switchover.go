@@ -62,9 +62,10 @@ func (s *Service) CatchUp(ctx context.Context, name string) {
 	defer cancel()
 	grant, err := s.Records.grants.Get(ctx, name)
 	for duration, previous := time.Hour, 2*time.Hour; err == nil && duration > shortCatchUpTime && duration < previous*3/4; {
-		start, request := time.Now(), advanceRequest{Feed: grant.Value.newRequest()}
-		if request.Head, err = s.Volumes.PublishHead(ctx, grant.Value.Volume, nil); err == nil {
-			_, err = callPeer[struct{}](ctx, s, grant.Value.Peer, maxCatchUpTime, advanceMethod, request)
+		start := time.Now()
+		var published volume.PublishedHead
+		if published, err = s.Volumes.PublishHead(ctx, volume.HeadRequest{Volume: grant.Value.Volume}); err == nil {
+			_, err = callPeer[struct{}](ctx, s, grant.Value.Peer, maxCatchUpTime, advanceMethod, advanceRequest{Feed: grant.Value.newRequest(), Head: published.Head})
 		}
 		duration, previous = time.Since(start), duration
 	}

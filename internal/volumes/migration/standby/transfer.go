@@ -111,7 +111,7 @@ func (t *transfer) storeBatch(ctx context.Context, generation id.Generation, has
 // selectGeneration returns the least GC stamp of the stored blocks, and the condition under which no cycle has deleted one.
 // The slow path continues under the hold of an earlier attempt, so what that has stored does not cross the link again.
 func (t *transfer) selectGeneration() (id.Generation, catalog.Option, error) {
-	state, err := t.Catalog.GetGCState(t.ctx)
+	state, err := t.gcStateReader.Read(t.ctx, t.Catalog.GetGCState)
 	if err != nil || t.isFast {
 		return state.Generation, catalog.RequireFloorAtMost(state.Generation), err
 	}

@@ -38,6 +38,8 @@ const (
 	flushInBackground
 	// flushWhenScheduled waits for their destage.
 	flushWhenScheduled
+	// flushPaced implements Writer.FlushPaced.
+	flushPaced
 )
 
 // destager publishes the tail, which freezes its active batch when that is full or old. Several
@@ -62,6 +64,7 @@ type destager struct {
 	publishedTime clock.Timestamp
 	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
 	refusedBatchCount int
+	pacing            flushPacing
 
 	batchStored, mergeReady, flushNeeded, reloadNeeded signal
 }
@@ -157,17 +160,21 @@ func (d *destager) canSkipTail(change destage.Change, mode flushMode) bool {
 func (d *destager) waitUntilPublished(ctx context.Context, sequence id.Sequence, mode flushMode) error {
 	d.mutex.Lock()
 	refusedCount, byteCount, start := d.refusedBatchCount, d.tail.cost.Bytes, time.Now()
+	urgencyDelay := d.getUrgencyDelay(mode)
 	d.mutex.Unlock()
 	isPublished := false
 	hasEnded := func() bool {
 		isPublished = d.tail.published >= sequence
 		return isPublished || d.refusedBatchCount > refusedCount
 	}
-	isUrgent, isDelayed := mode != flushWhenScheduled, mode == flushInBackground && d.config.Scheduler.HasCommits()
+	isUrgent, isDelayed := mode != flushWhenScheduled, urgencyDelay > 0
 	if isDelayed {
-		delayCtx, cancel := context.WithTimeout(ctx, maxBackgroundFlushDelay)
+		delayCtx, cancel := context.WithTimeout(ctx, urgencyDelay)
 		_ = d.waitUntil(delayCtx, hasEnded) // The next wait reports any error but the timeout.
 		cancel()
+	}
+	if mode == flushPaced && !isPublished && d.config.Scheduler.HasBurst() {
+		return ErrDeferred
 	}
 	if isUrgent && !isPublished {
 		endExpedition := d.tail.urgency.flow.Expedite()
@@ -231,7 +238,7 @@ func (d *destager) startStores() {
 			continue
 		}
 		if len(frozen) <= maxDelayedBatchCount && batch.GetCachedBytes() > 0 && d.tail.urgency.floorRate == 0 {
-			batch.maxPutDelay = min(delayedFillCount*batch.freezeTime.Sub(batch.firstWriteTime), maxPutDelay)
+			batch.maxPutDelay = cmp.Or(d.pacing.getPutDelay(), min(delayedFillCount*batch.freezeTime.Sub(batch.firstWriteTime), maxPutDelay))
 		}
 		batch.isStoring = true
 		d.storeCount++
@@ -318,6 +325,7 @@ func (d *destager) runPublisher() {
 			d.mutex.Lock()
 			var change destage.Change
 			change.Index.Events = d.sequencer.clock.takeBoundEvents(d.config.Clock.ReadInterval().Earliest)
+			change.Index.PutOptions = d.getIndexPutOptions()
 			d.mutex.Unlock()
 			d.publishStoredPrefix("publish", func(prefix []*destage.StoredBatch) error { return d.publisher.Publish(d.ctx, prefix, change) })
 		case <-d.reloadNeeded:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/coalesce"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -31,6 +32,7 @@ type Clock struct {
 	states  *catalog.Collection[State]
 	cluster clock.Tracker
 	local   clock.Local
+	reader  coalesce.Reader[State]
 
 	mutex         sync.Mutex
 	lastTime      clock.Timestamp
@@ -237,6 +239,11 @@ func (c *Clock) ReadState(ctx context.Context) (State, error) {
 			return record.Value, nil
 		}
 	}
+}
+
+// ReadSharedState is ReadState for many concurrent callers, which must not modify the result.
+func (c *Clock) ReadSharedState(ctx context.Context) (State, error) {
+	return c.reader.Read(ctx, c.ReadState)
 }
 
 // SaveState is ReadState, and stores the result. One node calls it periodically.
