@@ -89,12 +89,14 @@ type HeadRequest struct {
 	// PutDelay, unless zero, is how long the writer's puts may wait to share messages and syncs.
 	PutDelay time.Duration
 	// Retain, if set, returns steps that commit while the head's root is the volume's.
-	Retain func(Head) []catalog.Option
+	Retain func(PublishedHead) []catalog.Option
 }
 
 // PublishedHead is the result of PublishHead.
 type PublishedHead struct {
 	Head
+	// Imports is empty unless the volume has just switched over from the cluster of its standby.
+	Imports []id.Move
 	// WriterNode is empty if the volume is detached.
 	WriterNode id.Node
 	// IsDeferred means that a writer with a burst has kept its log, which needs a PutDelay. The watermark is then that of its last publish.
@@ -124,7 +126,8 @@ func (l *Lifecycle) PublishHead(ctx context.Context, request HeadRequest) (resul
 		if result.Head = NewHead(volume, now); volume.Attachment != nil {
 			result.WriterNode = volume.Attachment.Node
 		}
-		return CheckHasHead(volume)
+		result.Imports = volume.Imports
+		return CheckMovable(volume)
 	}
 	if request.Retain == nil {
 		volume, err := l.config.Catalog.GetVolume(ctx, request.Volume)
@@ -132,7 +135,7 @@ func (l *Lifecycle) PublishHead(ctx context.Context, request HeadRequest) (resul
 		return result, err
 	}
 	_, err = l.config.Catalog.Transact(ctx, catalog.RequireVolume(catalog.Volume{ID: request.Volume}, convertVolume), func(tx *catalog.Transaction) (err error) {
-		for _, step := range request.Retain(result.Head) {
+		for _, step := range request.Retain(result) {
 			err = cmp.Or(err, step(tx))
 		}
 		return err

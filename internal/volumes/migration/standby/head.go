@@ -46,8 +46,8 @@ func (s *Service) handleHead(ctx context.Context, peer string, request headReque
 	}
 	published := volume.HeadRequest{Volume: grant.Volume, PutDelay: max(request.PutDelay, 0)}
 	if request.NeedsPin {
-		published.Retain = func(head volume.Head) []catalog.Option {
-			pin := catalog.Pin{ID: grant.Pin, Root: head.Root, Volume: grant.Volume, Purpose: catalog.PinStandbySource}
+		published.Retain = func(head volume.PublishedHead) []catalog.Option {
+			pin := catalog.Pin{ID: grant.Pin, Root: head.Root, Volume: grant.Volume, Imports: head.Imports, Purpose: catalog.PinStandbySource}
 			return []catalog.Option{requireFeed(s.Records.grants, grant), catalog.SetPin(pin)}
 		}
 	}
