@@ -24,6 +24,9 @@ func TestEncodingRoundTrips(t *testing.T) {
 		decoded, err := encoded.AppendVerifiedContent([]byte("prefix"))
 		require.NoError(t, err)
 		require.Equal(t, append([]byte("prefix"), content...), decoded)
+		decoded, err = encoded.GetVerifiedContent([]byte("scratch"))
+		require.NoError(t, err)
+		require.Equal(t, content, decoded)
 	})
 }
 
@@ -33,10 +36,12 @@ func TestFlippedBitNeverYieldsWrongContent(t *testing.T) {
 		damaged := block.New(content)
 		bit := rapid.IntRange(0, 8*len(damaged.Encoded)-1).Draw(t, "bit")
 		damaged.Encoded[bit/8] ^= 1 << (bit % 8)
-		if decoded, err := damaged.AppendVerifiedContent(nil); err != nil {
-			require.ErrorIs(t, err, block.ErrCorrupt)
-		} else {
-			require.Equal(t, content, decoded)
+		for _, verify := range []func([]byte) ([]byte, error){damaged.AppendVerifiedContent, damaged.GetVerifiedContent} {
+			if decoded, err := verify(nil); err != nil {
+				require.ErrorIs(t, err, block.ErrCorrupt)
+			} else {
+				require.Equal(t, content, decoded)
+			}
 		}
 	})
 }

@@ -109,8 +109,26 @@ func (b Block) AppendVerifiedContent(destination []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if actual := ComputeHash(extended[len(destination):]); actual != b.Hash {
-		return nil, fmt.Errorf("%w: content of %s has hash %s", ErrCorrupt, b.Hash, actual)
+	if err := b.checkContent(extended[len(destination):]); err != nil {
+		return nil, err
 	}
 	return extended, nil
+}
+
+// GetVerifiedContent is AppendVerifiedContent to an empty scratch, but returns uncompressed content as a part of b.Encoded.
+func (b Block) GetVerifiedContent(scratch []byte) ([]byte, error) {
+	if _, err := b.Encoded.ContentLength(); err != nil || b.Encoded[0] != codecRaw {
+		return b.AppendVerifiedContent(scratch[:0])
+	}
+	if err := b.checkContent(b.Encoded[EncodingOverhead:]); err != nil {
+		return nil, err
+	}
+	return b.Encoded[EncodingOverhead:], nil
+}
+
+func (b Block) checkContent(content []byte) error {
+	if actual := ComputeHash(content); actual != b.Hash {
+		return fmt.Errorf("%w: content of %s has hash %s", ErrCorrupt, b.Hash, actual)
+	}
+	return nil
 }

@@ -167,14 +167,17 @@ func (r *getRequest) handleReply(reply []byte, err error) {
 
 func (r *getRequest) handleCopies(copies []block.Encoded, err error) {
 	wasExpired := r.recordAnswer(err)
-	content := bufferpool.Get(block.MaxPageSize)
-	defer content.Release()
+	scratch := bufferpool.Get(block.MaxPageSize)
+	defer scratch.Release()
 	var remaining []*fetch
 	for index, pending := range r.fetches {
-		isIntact := err == nil && r.client.verifyCopy(r.source.name, block.Block{Hash: pending.hash, Encoded: copies[index]}, content)
-		if isIntact {
-			r.client.finishFetch(pending, copies[index], content.Bytes)
-			r.client.offerToDiskCache(pending, content.Bytes)
+		var content []byte
+		if err == nil {
+			content = r.client.verifyCopy(r.source.name, block.Block{Hash: pending.hash, Encoded: copies[index]}, scratch.Bytes)
+		}
+		if content != nil {
+			r.client.finishFetch(pending, copies[index], content)
+			r.client.offerToDiskCache(pending, content)
 		} else if !wasExpired {
 			r.client.endAttempt(pending, err == nil)
 			remaining = append(remaining, pending)
@@ -201,20 +204,17 @@ func (r *getRequest) recordAnswer(err error) (wasExpired bool) {
 	return previous == requestExpired
 }
 
-// verifyCopy decodes a copy into content, whose capacity is block.MaxPageSize, and
-// reports whether it is present and intact. It asks the holder of a corrupt copy
-// to verify it; if that request is lost, the next read or scrub repeats it.
-func (c *Client) verifyCopy(holder id.Node, received block.Block, content *bufferpool.Buffer) bool {
+// verifyCopy returns the content of a copy, or nil unless it is present and intact. scratch has the capacity block.MaxPageSize.
+// It asks the holder of a corrupt copy to verify it; if that request is lost, the next read or scrub repeats it.
+func (c *Client) verifyCopy(holder id.Node, received block.Block, scratch []byte) []byte {
 	if len(received.Encoded) == 0 {
-		return false
+		return nil
 	}
-	decoded, err := received.AppendVerifiedContent(content.Bytes[:0])
+	content, err := received.GetVerifiedContent(scratch)
 	if err != nil {
 		c.metrics.corruptCopies.Inc()
 		c.config.Logger.Warn("skipped a corrupt copy", "holder", holder, "hash", received.Hash, "error", err)
 		_ = c.config.Endpoint.Send(holder, verifyMethod, func([]byte, error) {}, encodeHashes([]block.Hash{received.Hash}))
-		return false
 	}
-	content.Bytes = decoded
-	return true
+	return content
 }

@@ -132,8 +132,8 @@ func (s *search) groupByHolder(routing *routing) map[id.Node][]int {
 }
 
 func (s *search) deliverReply(reply searchReply, indexes []int) error {
-	content := bufferpool.Get(block.MaxPageSize)
-	defer content.Release()
+	scratch := bufferpool.Get(block.MaxPageSize)
+	defer scratch.Release()
 	for _, index := range indexes {
 		encoded, rest, err := cutEncoded(reply.blocks)
 		if err != nil {
@@ -141,9 +141,12 @@ func (s *search) deliverReply(reply searchReply, indexes []int) error {
 		}
 		reply.blocks = rest
 		position := slices.Index(s.remaining, index)
-		if position >= 0 && s.client.verifyCopy(reply.holder, block.Block{Hash: s.hashes[index], Encoded: encoded}, content) {
+		if position < 0 {
+			continue
+		}
+		if content := s.client.verifyCopy(reply.holder, block.Block{Hash: s.hashes[index], Encoded: encoded}, scratch.Bytes); content != nil {
 			s.remaining = slices.Delete(s.remaining, position, position+1)
-			s.deliver(index, encoded, content.Bytes)
+			s.deliver(index, encoded, content)
 		}
 	}
 	if len(reply.blocks) > 0 && reply.blocks[0] == incompleteSearchMarker {
@@ -159,15 +162,15 @@ func (c *Client) ReadCopies(ctx context.Context, holder id.Node, hashes []block.
 	if err != nil {
 		return nil, err
 	}
-	content := bufferpool.Get(block.MaxPageSize)
-	defer content.Release()
+	scratch := bufferpool.Get(block.MaxPageSize)
+	defer scratch.Release()
 	copies := make([]block.Block, 0, len(hashes))
 	for _, hash := range hashes {
 		received := block.Block{Hash: hash}
 		if received.Encoded, reply, err = cutEncoded(reply); err != nil {
 			return nil, err
 		}
-		if c.verifyCopy(holder, received, content) {
+		if c.verifyCopy(holder, received, scratch.Bytes) != nil {
 			copies = append(copies, received)
 		}
 	}

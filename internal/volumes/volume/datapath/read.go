@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/defect"
@@ -21,53 +23,96 @@ func (w *Writer) StartRead(ctx context.Context, offset block.Offset, buffer []by
 		done(err)
 		return
 	}
-	if w.ctx.Err() != nil {
-		done(context.Cause(w.ctx))
-		return
-	}
 	w.config.Scheduler.NoteRequests(1)
 	w.heat.RecordRead(offset, len(buffer))
-	end, readCount := offset+block.Offset(len(buffer)), w.stalls.activeReads.addRead()
-	finish := func(err error) {
-		endRead(ctx, readCount, err)
-		done(err)
+	r, isReused := idleReads.Get().(*activeRead)
+	if !isReused {
+		r = new(activeRead)
+		r.handleDataFunc, r.handleConfirmationFunc = r.handleData, r.handleConfirmation
 	}
-	w.mutex.Lock()
-	if !w.tryAdmitRead(offset, end) {
-		w.mutex.Unlock()
-		go func() {
-			if err := w.admitRead(ctx, offset, end); err != nil {
-				finish(err)
-			} else {
-				w.StartRead(ctx, offset, buffer, finish)
-			}
-		}()
+	r.readState = readState{writer: w, ctx: ctx, offset: offset, buffer: buffer, done: done, count: w.stalls.activeReads.addRead()}
+	r.startAttempt()
+}
+
+// activeRead is one call of StartRead. It is reused once done has been called.
+type activeRead struct {
+	readState
+	// These methods are bound once, so that a read does not allocate them.
+	handleDataFunc, handleConfirmationFunc func(error)
+}
+
+type readState struct {
+	writer *Writer
+	ctx    context.Context
+	offset block.Offset
+	buffer []byte
+	done   func(error)
+	count  *atomic.Int64
+	// image and ticket belong to the current attempt.
+	image  tail.Image
+	ticket writelog.Ticket
+}
+
+var idleReads sync.Pool
+
+func (r *activeRead) startAttempt() {
+	w, offset, length := r.writer, r.offset, len(r.buffer)
+	if w.ctx.Err() != nil {
+		r.finishRead(context.Cause(w.ctx))
 		return
 	}
-	read := tail.NewRead(offset, buffer)
+	w.mutex.Lock()
+	if !w.tryAdmitRead(offset, offset+block.Offset(length)) {
+		w.mutex.Unlock()
+		go r.waitForAdmission()
+		return
+	}
+	read := tail.NewRead(offset, r.buffer)
 	read.AddBatch(w.tail.active)
 	image := w.tail.image
 	w.mutex.Unlock()
 	ticket := w.log.GetTicket()
-	finishConfirmed := func(err error) { finish(w.checkRunning(err)) }
-	read.Start(ctx, w.destager.addViewCheck(image), func(err error) {
-		switch {
-		case err == nil && defect.IsEnabled(defect.SkipReadConfirmation):
-			finishConfirmed(nil)
-		case err == nil:
-			w.log.AfterConfirmation(ctx, ticket, finishConfirmed)
-		default:
-			go func() {
-				if isSuperseded, err := w.checkFailedRead(ctx, image, err); isSuperseded {
-					w.StartRead(ctx, offset, buffer, finish)
-				} else {
-					finish(err)
-				}
-			}()
-		}
-	})
-	w.log.RequestConfirmation(ticket) // After the fetch, which takes longer.
-	w.readahead.observeRead(w.ctx, image, offset, len(buffer))
+	r.image, r.ticket = image, ticket
+	read.Start(r.ctx, w.destager.addViewCheck(image), r.handleDataFunc) // r may now belong to another read.
+	w.log.RequestConfirmation(ticket)                                   // After the fetch, which takes longer.
+	w.readahead.observeRead(w.ctx, image, offset, length)
+}
+
+func (r *activeRead) waitForAdmission() {
+	if err := r.writer.admitRead(r.ctx, r.offset, r.offset+block.Offset(len(r.buffer))); err != nil {
+		r.finishRead(err)
+	} else {
+		r.startAttempt()
+	}
+}
+
+func (r *activeRead) handleData(err error) {
+	switch {
+	case err != nil:
+		go r.handleFailure(err)
+	case defect.IsEnabled(defect.SkipReadConfirmation):
+		r.handleConfirmation(nil)
+	default:
+		r.writer.log.AfterConfirmation(r.ctx, r.ticket, r.handleConfirmationFunc)
+	}
+}
+
+func (r *activeRead) handleFailure(readErr error) {
+	if isSuperseded, err := r.writer.checkFailedRead(r.ctx, r.image, readErr); isSuperseded {
+		r.startAttempt()
+	} else {
+		r.finishRead(err)
+	}
+}
+
+func (r *activeRead) handleConfirmation(err error) { r.finishRead(r.writer.checkRunning(err)) }
+
+func (r *activeRead) finishRead(err error) {
+	endRead(r.ctx, r.count, err)
+	done := r.done
+	r.readState = readState{}
+	idleReads.Put(r)
+	done(err)
 }
 
 // ListExtents visits the alternating allocated and unallocated parts of a range, until visit returns false.

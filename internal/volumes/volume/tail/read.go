@@ -49,6 +49,9 @@ type Read struct {
 	content [block.Size]byte
 	// hasForgedBlock is set by the concurrent deliveries of pool blocks.
 	hasForgedBlock atomic.Bool
+	// These methods are bound once, so that a read does not allocate them.
+	copyPoolBlockFunc func(int, []byte)
+	completeReadFunc  func(error)
 }
 
 // source is an unpublished write that contributes to the block target.
@@ -62,13 +65,17 @@ type source struct {
 }
 
 var (
-	reads       = sync.Pool{New: func() any { return new(Read) }}
+	reads       sync.Pool
 	zeroContent [block.Size]byte
 )
 
 // NewRead starts a read into a non-empty buffer. Start or Finish must follow, once.
 func NewRead(offset block.Offset, buffer []byte) *Read {
-	r := reads.Get().(*Read)
+	r, isReused := reads.Get().(*Read)
+	if !isReused {
+		r = new(Read)
+		r.copyPoolBlockFunc, r.completeReadFunc = r.copyPoolBlock, r.completeRead
+	}
 	blockCount := int((offset+block.Offset(len(buffer))-1).Index()-offset.Index()) + 1
 	r.offset, r.buffer = offset, buffer
 	r.isCovered = append(r.isCovered[:0], make([]bool, blockCount)...)
@@ -158,7 +165,7 @@ func (r *Read) locateBlocks(ctx context.Context, image Image) (err error) {
 
 // startPoolReads reads the blocks that the view or a reference names.
 func (r *Read) startPoolReads(ctx context.Context, image Image) {
-	pool.StartGetMany(ctx, image.Reader, r.selectPoolBlocks(), image.GetOptions, r.copyPoolBlock, r.completeRead)
+	pool.StartGetMany(ctx, image.Reader, r.selectPoolBlocks(), image.GetOptions, r.copyPoolBlockFunc, r.completeReadFunc)
 }
 
 func (r *Read) completeRead(err error) {
