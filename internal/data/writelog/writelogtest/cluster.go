@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -68,6 +69,8 @@ type Node struct {
 	Store    *logstore.Store
 	Client   *writelog.Client
 	Clock    clock.Tracker
+	// Metrics has those of Client.
+	Metrics *prometheus.Registry
 	// Catalog is the node's own client, and CatalogStore injects its faults.
 	Catalog      *catalog.Catalog
 	CatalogStore *catalogtest.Store
@@ -123,8 +126,9 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	if node.Clock = new(clocktest.Shifted); c.config.NewClock != nil {
 		node.Clock = c.config.NewClock(name)
 	}
+	node.Metrics = prometheus.NewRegistry()
 	node.Client = writelog.NewClient(writelog.ClientConfig{
-		Endpoint: node.Endpoint, Catalog: node.Catalog, Members: c.Members, Clock: node.Clock, Policy: c.config.Policy,
+		Endpoint: node.Endpoint, Catalog: node.Catalog, Members: c.Members, Clock: node.Clock, Policy: c.config.Policy, Registerer: node.Metrics,
 	})
 	server := writelog.NewServer(writelog.ServerConfig{
 		Endpoint: node.Endpoint, Store: node.Store, Boot: node.Boot, Catalog: node.Catalog, Client: node.Client, SweepInterval: sweepInterval,
