@@ -13,10 +13,10 @@ import (
 	"github.com/varve-storage/varve/internal/tools/devcluster/wan"
 )
 
-func runLocally(ctx context.Context, o options) (_ report, err error) {
+func runLocally(ctx context.Context, o options) (_ any, err error) {
 	directory, err := os.MkdirTemp(o.directory, "moves-")
 	if err != nil {
-		return report{}, err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	clusters := devcluster.Options{
@@ -28,17 +28,20 @@ func runLocally(ctx context.Context, o options) (_ report, err error) {
 	}
 	environment, err := devcluster.Prepare(directory, clusters)
 	if err != nil {
-		return report{}, err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, environment.KillAll(context.WithoutCancel(ctx))) }()
 	if err := environment.StartAll(ctx, devcluster.Launcher{Executable: o.varve}); err != nil {
-		return report{}, err
+		return nil, err
 	}
 	status, err := environment.GetStatus()
 	if err != nil {
-		return report{}, err
+		return nil, err
 	}
 	o.configPath, o.joinPath = environment.GetConfigPath(), filepath.Join(directory, "clusters", "a", config.JoinFileName)
+	if o.promotedSource != "" {
+		return runPromotion(ctx, o, environment, status.Nodes)
+	}
 	sourceOptions, destinationOptions := o, o
 	sourceOptions.node, destinationOptions.node, destinationOptions.metricsURLs = "a-0", "b-0", status.Links[0].MetricsURL
 
@@ -54,7 +57,7 @@ func runLocally(ctx context.Context, o options) (_ report, err error) {
 		return err
 	})
 	if err := group.Wait(); err != nil {
-		return report{}, err
+		return nil, err
 	}
 	return buildReport(o, source, destination), nil
 }

@@ -24,7 +24,8 @@ type options struct {
 	sizeBytes, hotBytes         uint64
 	volumeCount, readerCount    int
 	workload                    string
-	isSynthetic                 bool
+	isSynthetic, hasStandby     bool
+	promotedSource              string
 	syntheticRunLength          uint64
 	warmTime, observeTime       time.Duration
 	neighborRate                float64
@@ -57,6 +58,8 @@ func main() {
 	flag.StringVar(&o.workload, "workload", "database", "database, or scan: eight readers of one cold range")
 	flag.BoolVar(&o.isSynthetic, "synthetic", false, "build a full map of repeating blocks directly, instead of writing the volume")
 	flag.Uint64Var(&o.syntheticRunLength, "synthetic-run-length", 256, "adjacent equal blocks of -synthetic; its index pages compress by up to this factor")
+	flag.BoolVar(&o.hasStandby, "standby", false, "create standbys first, so that the move is a switch-over")
+	flag.StringVar(&o.promotedSource, "promote", "", "local: promote standbys instead of a move, with a source that is killed or running")
 	flag.DurationVar(&o.warmTime, "warm", 20*time.Second, "longest warm-up")
 	flag.DurationVar(&o.observeTime, "observe", time.Minute, "longest observation at the destination")
 	flag.Float64Var(&o.neighborRate, "neighbor-rate", 0, "writes per second of ten other volumes at the source")
@@ -87,6 +90,9 @@ func runRole(ctx context.Context, role string, o options) (any, error) {
 	}
 	if o.syntheticRunLength == 0 {
 		return nil, errors.New("-synthetic-run-length must be at least 1")
+	}
+	if o.promotedSource != "" && (role != "local" || o.promotedSource != sourceKilled && o.promotedSource != sourceRunning) {
+		return nil, errors.New("-promote must be killed or running, and needs -role local")
 	}
 	switch role {
 	case "local":

@@ -33,10 +33,12 @@ type report struct {
 	HydratingCommits bench.Percentiles `json:"commit_while_hydrating"`
 	HydratedCommits  bench.Percentiles `json:"commit_when_hydrated"`
 
-	LinkBytes     float64   `json:"link_bytes"`
-	LinkShares    []float64 `json:"link_shares,omitempty"`
-	MeanLinkShare float64   `json:"link_mean_share"`
-	PeakLinkShare float64   `json:"link_peak_share"`
+	// LinkBytesAfterCutOver have arrived from the first sample after the first write on.
+	LinkBytesAfterCutOver float64   `json:"link_bytes_after_cut_over"`
+	LinkBytes             float64   `json:"link_bytes"`
+	LinkShares            []float64 `json:"link_shares,omitempty"`
+	MeanLinkShare         float64   `json:"link_mean_share"`
+	PeakLinkShare         float64   `json:"link_peak_share"`
 
 	NeighborsBefore *neighborLatency `json:"neighbors_before,omitempty"`
 	NeighborsDuring *neighborLatency `json:"neighbors_during,omitempty"`
@@ -58,6 +60,9 @@ func buildReport(o options, source sourceResult, destination destinationResult) 
 		}
 	}
 	r.LinkBytes = destination.LinkBytes[len(destination.LinkBytes)-1].Count - destination.LinkBytes[0].Count
+	if first := slices.IndexFunc(destination.LinkBytes, func(s sample) bool { return s.Time.After(destination.FirstWriteAt) }); first >= 0 {
+		r.LinkBytesAfterCutOver = destination.LinkBytes[len(destination.LinkBytes)-1].Count - destination.LinkBytes[first].Count
+	}
 	last := slices.IndexFunc(destination.LinkBytes, func(s sample) bool { return s.Count-destination.LinkBytes[0].Count >= transferShare*r.LinkBytes })
 	shares := computeShares(destination.LinkBytes[:min(last+1, len(destination.LinkBytes)-1)], float64(o.bitsPerSecond)/8)
 	for len(shares) > 0 && shares[0] < idleLinkShare {

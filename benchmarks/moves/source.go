@@ -55,6 +55,11 @@ func runSource(ctx context.Context, o options) (result sourceResult, err error) 
 		request.Names = append(request.Names, w.volumeName)
 	}
 	slog.Info("the volumes are filled")
+	if o.hasStandby {
+		if err := createStandbys(ctx, cluster, request.Names); err != nil {
+			return result, err
+		}
+	}
 	var load errgroup.Group
 	if o.workload == "database" {
 		if err := runConcurrently(o.hotBytes/pageBytes, queueDepth, func(rank uint64) error { return w.readHotPage(ctx, rank) }); err != nil {
