@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/units"
@@ -72,7 +73,7 @@ func main() {
 	flag.StringVar(&o.metricsURLs, "metrics", "", "destination: comma-separated metrics `URLs` of all nodes of cluster b")
 	flag.Parse()
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	result, err := runRole(ctx, *role, o)
 	stop()
 	if err == nil {

@@ -300,3 +300,16 @@ func TestReplayedImportOfASwitchOverReversesTheStandby(t *testing.T) {
 		m.cloneStandby(a, 2)
 	})
 }
+
+func TestPromotionDuringTheHydrationOfASwitchOverLosesNothing(t *testing.T) {
+	runWithPair(t, true, func(m *volumeModel, a, b *testCluster) {
+		m.createStandby(a, b)
+		require.NoError(m.t, moveVolume(m.ctx, a.Service, b.name))
+		m.writeBlock(b)
+		m.waitForStandby(a)
+		m.collectGarbage()
+		m.writeBlock(b)
+		a.promoteStandby(false)
+		m.requireOwner(a, 3)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,8 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -24,6 +27,8 @@ const (
 	promotionConcurrency = 64
 	// fenceTimeout includes the publish of the source's log.
 	fenceTimeout = 30 * time.Second
+	// probeTimeout is what a stopped source adds to a promotion.
+	probeTimeout = time.Second
 	// catchUpTimeout bounds the wait for the last writes of the fenced sources.
 	catchUpTimeout      = time.Minute
 	catchUpPollInterval = 200 * time.Millisecond
@@ -31,6 +36,24 @@ const (
 	promotionsPerBatch = 256
 	completionDelay    = 5 * time.Second
 )
+
+// The standby's cluster calls these methods of the source during a promotion.
+var (
+	probeMethod   = transport.Method{Code: 0x0879, Name: "standby.probe"}
+	catchUpMethod = transport.Method{Code: 0x087a, Name: "standby.catch-up"}
+)
+
+func (s *Service) registerPromotionHandlers() {
+	link.Handle(s.Link, advanceMethod, s.handleAdvance)
+	link.Handle(s.Link, probeMethod, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
+	link.Handle(s.Link, catchUpMethod, func(ctx context.Context, peer string, request feedRequest) (struct{}, error) {
+		_, err := s.getGrant(ctx, peer, request)
+		if err == nil {
+			s.CatchUp(ctx, request.Name)
+		}
+		return struct{}{}, err
+	})
+}
 
 // promotion is set in the transaction that creates the volume of a standby.
 type promotion struct {
@@ -192,11 +215,20 @@ func selectInstant(members []*member, requested clock.Timestamp) (clock.Timestam
 
 // fenceSources ignores failures if isSourceStopped. The followers then repeat the call until it is answered.
 func (s *Service) fenceSources(ctx context.Context, members []*member, isSourceStopped bool) error {
-	timeout := fenceTimeout
+	var failuresByPeer sync.Map // A silent peer costs one timeout, and not one for each standby.
+	timeout, peers := fenceTimeout, map[string]bool{}
 	if isSourceStopped {
 		timeout = optionalPeerTimeout
+		for _, m := range members {
+			peers[m.standby.Peer] = true
+		}
 	}
-	var failuresByPeer sync.Map // A silent peer costs one timeout, and not one for each standby.
+	_ = runConcurrently(slices.Collect(maps.Keys(peers)), func(peer string) error { // failuresByPeer has the errors.
+		if _, err := callPeer[struct{}](ctx, s, peer, probeTimeout, probeMethod, struct{}{}); errors.Is(err, ErrPeerUnavailable) {
+			failuresByPeer.Store(peer, err)
+		}
+		return nil
+	})
 	return runConcurrently(members, func(m *member) (err error) {
 		if failure, hasFailed := failuresByPeer.Load(m.standby.Peer); hasFailed {
 			err = failure.(error)
@@ -213,7 +245,16 @@ func (s *Service) fenceSources(ctx context.Context, members []*member, isSourceS
 
 // waitForLastWrites updates the progress of members until each has all writes of its fenced source, or cannot get them.
 func (s *Service) waitForLastWrites(ctx context.Context, members []*member) error {
-	for start := time.Now(); ; {
+	start := time.Now()
+	catchUpContext, cancel := context.WithTimeout(ctx, maxCatchUpTime)
+	defer cancel()
+	_ = runConcurrently(members, func(m *member) (err error) { // The followers pull what this does not.
+		if m.fenceTime != 0 {
+			_, err = callPeer[struct{}](catchUpContext, s, m.standby.Peer, maxCatchUpTime, catchUpMethod, m.standby.newRequest())
+		}
+		return err
+	})
+	for {
 		progressByName, err := listValues(ctx, s.Records.progress)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -132,16 +133,14 @@ func TestInterruptedGroupPromotionContinuesAtItsInstant(t *testing.T) {
 		require.ErrorContains(t, err, "first copy")
 		time.Sleep(5 * time.Second)
 
-		// The name is taken after the validation, while the promotion waits for the last writes.
-		failures := make(chan error)
-		go func() {
-			_, err := f.standby.Promote(f.ctx, request)
-			failures <- err
-		}()
-		time.Sleep(catchUpPollInterval / 2)
-		_, err = f.standby.Volumes.Create(f.ctx, volume.CreateRequest{Name: "wal", SizeBytes: 1})
-		require.NoError(t, err)
-		require.ErrorContains(t, <-failures, `has a volume "wal"`)
+		// The name is taken after the validation, while the promotion pulls the last writes.
+		f.standby.onSpaceCheck.Store(new(func() bool {
+			_, _ = f.standby.Volumes.Create(f.ctx, volume.CreateRequest{Name: "wal", SizeBytes: 1}) // The promotion's error shows it.
+			return false
+		}))
+		_, err = f.standby.Promote(f.ctx, request)
+		require.ErrorContains(t, err, `has a volume "wal"`)
+		f.standby.onSpaceCheck.Store(nil)
 		instant := f.waitForState(Promoted).Watermark
 
 		time.Sleep(10 * time.Second)
@@ -197,4 +196,23 @@ func TestPromotionEndsACopyInProgress(t *testing.T) {
 		require.NoError(t, err)
 		f.waitForStandby("calls for the fence", func(info Info) bool { return strings.Contains(info.Problem, "not known to be fenced") })
 	})
+}
+
+func TestPromotionWaitsNeitherForAPollNorLongForASilentSource(t *testing.T) {
+	for isSourceStopped, maxVirtualDuration := range map[bool]time.Duration{false: catchUpPollInterval, true: probeTimeout + catchUpPollInterval} {
+		t.Run(fmt.Sprint(isSourceStopped), func(t *testing.T) {
+			runWithClusters(t, time.Hour, version.MaxCluster, func(t *testing.T, f *fixture) {
+				f.writeBlocks(1)
+				f.createStandby()
+				f.waitForPresent()
+				if f.writeBlocks(1); isSourceStopped {
+					f.cutLink()
+				}
+				start := time.Now()
+				_, err := f.standby.Promote(f.ctx, PromoteRequest{Names: []string{volumeName}, IsSourceStopped: isSourceStopped})
+				require.NoError(t, err)
+				require.Less(t, time.Since(start), maxVirtualDuration)
+			})
+		})
+	}
 }

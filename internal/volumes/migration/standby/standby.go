@@ -103,7 +103,7 @@ func NewService(config Config) *Service {
 	link.Handle(s.Link, headMethod, s.handleHead)
 	link.Handle(s.Link, endMethod, s.handleEnd)
 	link.Handle(s.Link, supersedeMethod, s.handleSupersede)
-	link.Handle(s.Link, advanceMethod, s.handleAdvance)
+	s.registerPromotionHandlers()
 	return s
 }
 
