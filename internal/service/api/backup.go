@@ -43,6 +43,6 @@ func (s *backupService) ClaimVolumes(ctx context.Context, request *varvev1.Claim
 	if request.All == (len(request.Names) > 0) {
 		return nil, fmt.Errorf("%w: set either names or all", volume.ErrInvalidArgument)
 	}
-	names, err := s.Moves.ClaimVolumes(ctx, request.Names)
+	names, err := s.Moves.Recovery.ClaimVolumes(ctx, request.Names)
 	return &varvev1.ClaimVolumesResponse{Names: names}, err
 }

@@ -34,7 +34,7 @@ func (s *moveService) SetPeer(ctx context.Context, request *varvev1.SetPeerReque
 		return nil, err
 	}
 	credential := request.Credential
-	peer, err := s.Moves.SetPeer(ctx, registry.Peer{
+	peer, err := s.Moves.Pairing.SetPeer(ctx, registry.Peer{
 		Name: request.Name, Addresses: addresses, BitsPerSecond: request.BitsPerSecond,
 		Credential: pki.Credential{Authority: credential.GetAuthority(), Certificate: credential.GetCertificate(), Key: credential.GetKey()},
 	}, defaults)
@@ -42,16 +42,16 @@ func (s *moveService) SetPeer(ctx context.Context, request *varvev1.SetPeerReque
 }
 
 func (s *moveService) CheckPeer(ctx context.Context, request *varvev1.CheckPeerRequest) (*varvev1.CheckPeerResponse, error) {
-	return &varvev1.CheckPeerResponse{}, s.Moves.CheckPeer(ctx, request.Name)
+	return &varvev1.CheckPeerResponse{}, s.Moves.Pairing.CheckPeer(ctx, request.Name)
 }
 
 func (s *moveService) RemovePeer(ctx context.Context, request *varvev1.RemovePeerRequest) (*varvev1.RemovePeerResponse, error) {
 	if request.Destroyed {
-		if err := s.Moves.AbandonMoves(ctx, request.Name); err != nil {
+		if err := s.Moves.Pairing.AbandonMoves(ctx, request.Name); err != nil {
 			return nil, err
 		}
 	}
-	return &varvev1.RemovePeerResponse{}, s.Moves.RemovePeer(ctx, request.Name)
+	return &varvev1.RemovePeerResponse{}, s.Moves.Pairing.RemovePeer(ctx, request.Name)
 }
 
 func (s *moveService) ListPeers(ctx context.Context, _ *varvev1.ListPeersRequest) (*varvev1.ListPeersResponse, error) {
@@ -64,7 +64,7 @@ func (s *moveService) ListPeers(ctx context.Context, _ *varvev1.ListPeersRequest
 }
 
 func (s *moveService) GetLastAborts(ctx context.Context, request *varvev1.GetLastAbortsRequest) (*varvev1.LastAborts, error) {
-	abortTimes, err := s.Moves.GetAbortTimes(ctx, request.Names)
+	abortTimes, err := s.Moves.Commands.GetAbortTimes(ctx, request.Names)
 	response := &varvev1.LastAborts{Stamps: map[string]int64{}}
 	for name, abortTime := range abortTimes {
 		response.Stamps[name] = int64(abortTime)
@@ -90,7 +90,7 @@ func (s *moveService) PrepareMove(ctx context.Context, request *varvev1.PrepareM
 			return nil, err
 		}
 	}
-	moves, err := s.Moves.Prepare(ctx, migration.PrepareRequest{
+	moves, err := s.Moves.Commands.Prepare(ctx, migration.PrepareRequest{
 		Names: request.Names, Peer: request.Peer, Namespace: request.DestinationNamespace, WarmTime: request.WarmTime.AsDuration(), SkipSpaceCheck: request.SkipSpaceCheck,
 		AbortTimes: parseAbortTimes(request.LastAborts), CommandAge: request.CommandAge.AsDuration(),
 		KeepsCopy: getCaller(ctx).Role == pki.RolePaired,
@@ -103,12 +103,12 @@ func (s *moveService) CommitMove(ctx context.Context, request *varvev1.CommitMov
 	if err != nil {
 		return nil, err
 	}
-	moves, err := s.Moves.Commit(ctx, moveIDs)
+	moves, err := s.Moves.Commands.Commit(ctx, moveIDs)
 	return s.formatMoves(ctx, moves, err)
 }
 
 func (s *moveService) AbortMove(ctx context.Context, request *varvev1.AbortMoveRequest) (*varvev1.Volume, error) {
-	if err := s.Moves.Abort(ctx, request.Name); err != nil {
+	if err := s.Moves.Commands.Abort(ctx, request.Name); err != nil {
 		return nil, err
 	}
 	return formatVolumeResult(s.Volumes.Get(ctx, request.Name))
@@ -167,7 +167,7 @@ func (s *moveService) formatMoves(ctx context.Context, moves []registry.Move, er
 		return nil, err
 	}
 	response := &varvev1.MoveList{}
-	for _, status := range s.Moves.GetStatuses(ctx, moves) {
+	for _, status := range s.Moves.Reporter.GetStatuses(ctx, moves) {
 		response.Moves = append(response.Moves, formatMove(status))
 	}
 	return response, nil

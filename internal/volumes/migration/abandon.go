@@ -15,7 +15,7 @@ import (
 const reasonDestroyed = "the peer was declared destroyed"
 
 // AbandonMoves ends the open moves with a peer that an administrator has declared destroyed.
-func (s *pairing) AbandonMoves(ctx context.Context, peer string) error {
+func (s *Pairing) AbandonMoves(ctx context.Context, peer string) error {
 	if s.CheckPeer(ctx, peer) == nil {
 		return fmt.Errorf("%w: cluster %q answers, so it is not destroyed", ErrWrongState, peer)
 	}
@@ -43,7 +43,7 @@ func (s *pairing) AbandonMoves(ctx context.Context, peer string) error {
 
 // replayMovesOfDestroyedPeer keeps a restored catalog from abandoning a move that has advanced since the backup. The restore
 // no longer waits for peer, because an unconfirmed volume cannot be purged, and the unpair may need that.
-func (s *pairing) replayMovesOfDestroyedPeer(ctx context.Context, peer string) error {
+func (s *Pairing) replayMovesOfDestroyedPeer(ctx context.Context, peer string) error {
 	if err := s.Registry.StopWaitingForPeer(ctx, peer); err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (s *pairing) replayMovesOfDestroyedPeer(ctx context.Context, peer string) e
 	return nil
 }
 
-func (s *pairing) abandonMove(ctx context.Context, move registry.Move) error {
+func (s *Pairing) abandonMove(ctx context.Context, move registry.Move) error {
 	switch {
 	case move.Direction == registry.Incoming:
 		if _, err := s.destination.refuseMove(ctx, move.Peer, move.ID, reasonDestroyed); err != nil {
@@ -74,7 +74,7 @@ func (s *pairing) abandonMove(ctx context.Context, move registry.Move) error {
 }
 
 // abandonOffer takes a volume back whose outcome is unknown.
-func (s *pairing) abandonOffer(ctx context.Context, move registry.Move) error {
+func (s *Pairing) abandonOffer(ctx context.Context, move registry.Move) error {
 	record, err := s.Catalog.GetVolume(ctx, move.Volume)
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return err
@@ -105,7 +105,7 @@ func (s *pairing) abandonOffer(ctx context.Context, move registry.Move) error {
 }
 
 // abandonHydration requires that no root still lacks the source's blocks, since such a root stops garbage collection.
-func (s *pairing) abandonHydration(ctx context.Context, move registry.Move) error {
+func (s *Pairing) abandonHydration(ctx context.Context, move registry.Move) error {
 	all, err := s.hydrator.listDependents(ctx)
 	if err != nil {
 		return err

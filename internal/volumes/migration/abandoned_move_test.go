@@ -16,10 +16,10 @@ func TestMoveThatIsPreparedAgainAfterAnAbortEndsWithoutItsCommand(t *testing.T) 
 		m.ctx, cancel = context.WithTimeout(m.t.Context(), 2*abandonTimeout)
 		defer cancel()
 		request := PrepareRequest{Names: []string{volumeName}, Peer: "b"}
-		_, err := a.Prepare(m.ctx, request)
+		_, err := a.Commands.Prepare(m.ctx, request)
 		require.NoError(m.t, err)
-		require.NoError(m.t, a.Abort(m.ctx, volumeName))
-		moves, err := a.Prepare(m.ctx, request)
+		require.NoError(m.t, a.Commands.Abort(m.ctx, volumeName))
+		moves, err := a.Commands.Prepare(m.ctx, request)
 		require.NoError(m.t, err)
 
 		time.Sleep(abandonTimeout)

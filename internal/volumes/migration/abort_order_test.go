@@ -31,19 +31,19 @@ func TestAbortEndsExactlyTheCommandsThatStartedBeforeIt(t *testing.T) {
 				f.pairClusters(a, b)
 				f.createVolume(a)
 				request := PrepareRequest{Names: []string{volumeName}, Peer: "b", CommandAge: test.commandAge}
-				require.NoError(t, a.Abort(f.ctx, volumeName))
+				require.NoError(t, a.Commands.Abort(f.ctx, volumeName))
 				var err error
-				request.AbortTimes, err = a.GetAbortTimes(f.ctx, request.Names)
+				request.AbortTimes, err = a.Commands.GetAbortTimes(f.ctx, request.Names)
 				require.NoError(t, err)
 				if test.readsBeforeAbort {
-					require.NoError(t, a.Abort(f.ctx, volumeName))
+					require.NoError(t, a.Commands.Abort(f.ctx, volumeName))
 				}
 				time.Sleep(abortAge)
 
 				requestID := fmt.Sprintf("time%dREQUEST", time.Now().Add(-time.Hour).Unix())
 				ctx, err := a.Catalog.StartAttempt(f.ctx, catalog.Attempt{Request: requestID, Number: test.attemptNumber})
 				require.NoError(t, err)
-				_, err = a.Prepare(ctx, request)
+				_, err = a.Commands.Prepare(ctx, request)
 				require.ErrorIs(t, err, test.expected)
 			})
 		})

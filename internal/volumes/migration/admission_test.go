@@ -26,20 +26,20 @@ func TestUnpairAndTheStartOfAMoveExcludeEachOther(t *testing.T) {
 		var hasStarted atomic.Bool
 		a.database.SetBeforeCommit(func(ctx context.Context, writes []catalog.Write) {
 			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return write.Key == "peer/b" && write.Value == nil }) && !hasStarted.Swap(true) {
-				_, err := a.Prepare(ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b"})
+				_, err := a.Commands.Prepare(ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b"})
 				require.NoError(t, err)
 			}
 		})
-		require.ErrorIs(t, a.RemovePeer(f.ctx, "b"), ErrWrongState)
+		require.ErrorIs(t, a.Pairing.RemovePeer(f.ctx, "b"), ErrWrongState)
 
-		require.NoError(t, a.Abort(f.ctx, volumeName))
+		require.NoError(t, a.Commands.Abort(f.ctx, volumeName))
 		f.waitUntilSettled()
-		late, err := a.findCandidate(f.ctx, nil, volumeName, "b")
+		late, err := a.Commands.findCandidate(f.ctx, nil, volumeName, "b")
 		require.NoError(t, err)
-		require.NoError(t, a.RemovePeer(f.ctx, "b"))
-		require.NoError(t, b.RemovePeer(f.ctx, "a"))
-		require.ErrorIs(t, a.createMove(f.ctx, late), registry.ErrNotPaired)
-		_, err = b.handlePrepare(f.ctx, "a", late.move.Proposal)
+		require.NoError(t, a.Pairing.RemovePeer(f.ctx, "b"))
+		require.NoError(t, b.Pairing.RemovePeer(f.ctx, "a"))
+		require.ErrorIs(t, a.Commands.createMove(f.ctx, late), registry.ErrNotPaired)
+		_, err = b.driver.destination.handlePrepare(f.ctx, "a", late.move.Proposal)
 		require.ErrorIs(t, err, registry.ErrNotPaired)
 	})
 }
@@ -50,14 +50,14 @@ func TestSpaceCheckReservesItsBytes(t *testing.T) {
 		b := f.startCluster(&testCluster{name: "b", availableBytes: 100})
 		f.pairClusters(f.startCluster(&testCluster{name: "a"}), b)
 		checkSpace := func(name string, storedBytes uint64) error {
-			_, err := b.handleCheck(f.ctx, "a", checkRequest{Version: protocolVersion, Names: []string{name}, StoredBytes: storedBytes})
+			_, err := b.Commands.admission.handleCheck(f.ctx, "a", checkRequest{Version: protocolVersion, Names: []string{name}, StoredBytes: storedBytes})
 			return err
 		}
 		require.NoError(t, checkSpace("first", 60))
 		require.NoError(t, checkSpace("first", 60), "a repeated check replaces its reservation")
 		require.ErrorIs(t, checkSpace("second", 60), ErrRefused)
 
-		_, err := b.handlePrepare(f.ctx, "a", registry.Proposal{ID: 1, Name: "first", StoredBytes: 60})
+		_, err := b.driver.destination.handlePrepare(f.ctx, "a", registry.Proposal{ID: 1, Name: "first", StoredBytes: 60})
 		require.NoError(t, err)
 		require.ErrorIs(t, checkSpace("second", 41), ErrRefused)
 		require.NoError(t, checkSpace("second", 40), "the move replaces its reservation")
@@ -76,17 +76,17 @@ func TestAbortEndsAPrepareThatHasNotStoredItsMove(t *testing.T) {
 		var hasAborted atomic.Bool
 		a.database.SetBeforeCommit(func(ctx context.Context, writes []catalog.Write) {
 			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return strings.HasPrefix(write.Key, "move-start/") }) && !hasAborted.Swap(true) {
-				assert.NoError(t, a.Abort(ctx, volumeName))
+				assert.NoError(t, a.Commands.Abort(ctx, volumeName))
 			}
 		})
 		request := PrepareRequest{Names: []string{volumeName}, Peer: "b"}
-		_, err := a.Prepare(f.ctx, request)
+		_, err := a.Commands.Prepare(f.ctx, request)
 		require.ErrorIs(t, err, ErrWrongState)
 		moves, err := a.Registry.ListMoves(f.ctx, true)
 		require.NoError(t, err)
 		require.Empty(t, moves)
 
-		_, err = a.Prepare(f.ctx, request)
+		_, err = a.Commands.Prepare(f.ctx, request)
 		require.NoError(t, err)
 	})
 }
@@ -101,12 +101,12 @@ func TestAbortEndsTheLaterAttemptsOfAnEarlierPrepare(t *testing.T) {
 		repeatPrepare := func(requestTime time.Time) error {
 			ctx, err := a.Catalog.StartAttempt(f.ctx, catalog.Attempt{Request: fmt.Sprintf("time%dREQUEST", requestTime.Unix()), Number: 1})
 			require.NoError(t, err)
-			_, err = a.Prepare(ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b"})
+			_, err = a.Commands.Prepare(ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b"})
 			return err
 		}
 		requestTime := time.Now()
 		time.Sleep(2500 * time.Millisecond)
-		require.NoError(t, a.Abort(f.ctx, volumeName))
+		require.NoError(t, a.Commands.Abort(f.ctx, volumeName))
 		require.ErrorIs(t, repeatPrepare(requestTime), ErrWrongState)
 		require.NoError(t, repeatPrepare(time.Now()))
 	})

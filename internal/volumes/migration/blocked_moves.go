@@ -73,8 +73,7 @@ func (t *stepTracker) findBlockedSteps() (blockedCount int, oldest stepProgress)
 	return blockedCount, oldest
 }
 
-// ListWarnings describes the blocked moves that this node drives, and the peers that only other nodes reach. It does not block.
-func (s *driver) ListWarnings() []string {
+func (s *driver) listWarnings() []string {
 	warnings := s.Link.ListRelayWarnings()
 	blockedCount, oldest := s.steps.findBlockedSteps()
 	if blockedCount == 0 {

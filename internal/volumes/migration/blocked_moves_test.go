@@ -39,7 +39,7 @@ func TestBlockedMovesAreReportedUntilTheyAdvance(t *testing.T) {
 		for _, destination := range []*testCluster{b, c} {
 			moves, err := destination.Registry.ListMoves(m.ctx, false)
 			require.NoError(m.t, err)
-			for _, status := range destination.GetStatuses(m.ctx, moves) {
+			for _, status := range destination.Reporter.GetStatuses(m.ctx, moves) {
 				require.NotEmpty(m.t, status.Progress.Failure, "%s move of cluster %s", status.Move.Direction, destination.name)
 			}
 		}
@@ -58,7 +58,7 @@ func TestNodeWithoutALinkIsReportedUntilItHasOne(t *testing.T) {
 		f.nodesWithoutLink.Store("a-n0", true)
 		a, b := f.startCluster(&testCluster{name: "a"}), f.startCluster(&testCluster{name: "b"})
 		f.pairClusters(a, b)
-		require.NoError(t, a.CheckPeer(f.ctx, "b"))
+		require.NoError(t, a.Pairing.CheckPeer(f.ctx, "b"))
 		time.Sleep(time.Minute)
 		require.Contains(t, a.joinWarnings(), `cannot reach cluster "b"`)
 

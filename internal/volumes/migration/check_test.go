@@ -54,16 +54,16 @@ func newServicePair(t *testing.T, destinationOffset time.Duration) (source, dest
 func TestDistantClocksAreRefused(t *testing.T) {
 	for offset, expected := range map[time.Duration]error{-time.Hour: ErrRefused, -100 * time.Millisecond: nil, 100 * time.Millisecond: nil, time.Hour: ErrRefused} {
 		source, _ := newServicePair(t, offset)
-		require.ErrorIs(t, source.CheckPeer(t.Context(), "b"), expected, "offset %s", offset)
+		require.ErrorIs(t, source.Pairing.CheckPeer(t.Context(), "b"), expected, "offset %s", offset)
 	}
 }
 
 func TestImportWaitsOutLastStamp(t *testing.T) {
 	source, destination := newServicePair(t, -100*time.Millisecond)
 	stamp := source.readTime()
-	require.NoError(t, destination.waitForLastStamp(t.Context(), stamp))
+	require.NoError(t, destination.driver.destination.waitForLastStamp(t.Context(), stamp))
 	require.Greater(t, destination.readTime(), stamp)
-	require.ErrorIs(t, destination.waitForLastStamp(t.Context(), stamp.Add(time.Hour)), ErrRefused)
+	require.ErrorIs(t, destination.driver.destination.waitForLastStamp(t.Context(), stamp.Add(time.Hour)), ErrRefused)
 }
 
 func TestRefusalOutlastsDelayedMessages(t *testing.T) {
@@ -84,8 +84,8 @@ func checkRefusalOutlastsDelayedMessages(t *testing.T, source, destination *Serv
 		requireRefused(callPeer[outcome](ctx, source.core, "b", importMethod, offer{Move: proposal.ID}))
 		move, err := destination.Registry.GetMove(ctx, proposal.ID)
 		require.NoError(t, err)
-		require.NoError(t, destination.discardRefusedMove(ctx, move))
+		require.NoError(t, destination.driver.destination.discardRefusedMove(ctx, move))
 	}
-	_, err := destination.handleRefuse(ctx, "c", proposal.ID)
+	_, err := destination.driver.destination.handleRefuse(ctx, "c", proposal.ID)
 	require.ErrorIs(t, err, registry.ErrUnknownMove)
 }

@@ -46,7 +46,7 @@ func TestBackupOfAnEarlierReleaseConfirmsNoVolumeWithoutAClaim(t *testing.T) {
 				require.NoError(t, err)
 				f.pairClusters(a, b)
 				model.moveAndSettle(a, "b")
-				require.NoError(t, b.RemovePeer(f.ctx, "a"))
+				require.NoError(t, b.Pairing.RemovePeer(f.ctx, "a"))
 				a.crashNodes()
 				a.eraseRecords() // An earlier release may write none.
 				a.restoreCatalog(backup)
@@ -60,16 +60,16 @@ func TestBackupOfAnEarlierReleaseConfirmsNoVolumeWithoutAClaim(t *testing.T) {
 				require.NoError(t, err)
 				a.crashAndRestore(a.createBackup()) // A backup of unconfirmed volumes proves nothing either.
 				a.requireUnconfirmed("local")
-				_, err = a.ClaimVolumes(f.ctx, []string{"local", "absent"})
+				_, err = a.Recovery.ClaimVolumes(f.ctx, []string{"local", "absent"})
 				require.ErrorIs(t, err, volume.ErrNotFound)
-				claimedNames, err := a.ClaimVolumes(f.ctx, []string{"local"})
+				claimedNames, err := a.Recovery.ClaimVolumes(f.ctx, []string{"local"})
 				require.NoError(t, err)
 				require.Equal(t, []string{"local"}, claimedNames)
 				_, err = a.Volumes.Attach(f.ctx, volume.AttachRequest{Name: "local"})
 				require.NoError(t, err)
 				a.requireUnconfirmed(volumeName)
 
-				claimedNames, err = a.ClaimVolumes(f.ctx, nil)
+				claimedNames, err = a.Recovery.ClaimVolumes(f.ctx, nil)
 				require.NoError(t, err)
 				require.Equal(t, []string{volumeName}, claimedNames)
 				f.waitUntilSettled()
@@ -99,7 +99,7 @@ func TestPairingBeforeTheClaimRecoversTheMovesWithThatPeer(t *testing.T) {
 
 		f.pairClusters(a, b)
 		time.Sleep(time.Minute)
-		claimedNames, err := b.ClaimVolumes(f.ctx, nil)
+		claimedNames, err := b.Recovery.ClaimVolumes(f.ctx, nil)
 		require.NoError(t, err)
 		require.ElementsMatch(t, []string{"local", volumeName}, claimedNames)
 		f.collectGarbage()
@@ -109,12 +109,12 @@ func TestPairingBeforeTheClaimRecoversTheMovesWithThatPeer(t *testing.T) {
 
 // claimFalsely restores a, whose volume has moved since, without any trace of that move.
 func (m *volumeModel) claimFalsely(a *testCluster, backup catalog.Backup, peer *testCluster) {
-	require.NoError(m.t, peer.RemovePeer(m.ctx, a.name))
+	require.NoError(m.t, peer.Pairing.RemovePeer(m.ctx, a.name))
 	a.crashNodes()
 	a.eraseRecords()
 	a.restoreCatalog(backup)
 	a.startNodes()
-	_, err := a.ClaimVolumes(m.ctx, []string{volumeName})
+	_, err := a.Recovery.ClaimVolumes(m.ctx, []string{volumeName})
 	require.NoError(m.t, err)
 }
 
@@ -165,7 +165,7 @@ func TestPeerCannotClaimAVolumeThatHasNeverMoved(t *testing.T) {
 		_, err = callPeer[struct{}](m.ctx, b.core, a.name, claimMethod, []ownership.Claim{claim})
 		require.NoError(m.t, err)
 		m.requireOwner(a, 1)
-		claims, err := a.listClaims(m.ctx, false)
+		claims, err := a.claimLog.listClaims(m.ctx, false)
 		require.NoError(m.t, err)
 		require.Empty(m.t, claims)
 	})

@@ -41,9 +41,9 @@ func TestVolumeWithAFutureStampMovesAndKeepsOneOwner(t *testing.T) {
 		_, err = m.readWriteNumber(m.getOnlyCopy(), volume.Instant{Time: clock.FromTime(time.Now().Add(-time.Second))})
 		require.ErrorContains(m.t, err, "ambiguous")
 
-		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+		require.NoError(m.t, b.Pairing.RemovePeer(m.ctx, "a"))
 		a.crashAndRestore(backup)
-		require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+		require.NoError(m.t, a.Pairing.RemovePeer(m.ctx, "b"))
 		m.waitUntilSettled()
 		require.NoError(m.t, m.checkOneOwner())
 	})

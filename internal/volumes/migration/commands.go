@@ -18,8 +18,8 @@ const (
 	abortListingConcurrency = 8
 )
 
-// commands starts, commits and aborts the outgoing moves.
-type commands struct {
+// Commands starts, commits and aborts the outgoing moves.
+type Commands struct {
 	*core
 	admission *admission
 	// abortListingSlots bounds the memory of concurrent calls of Abort.
@@ -28,7 +28,7 @@ type commands struct {
 
 // Commit fences the writers of prepared moves, and returns once their destinations
 // can attach the volumes. From the fence on, a move finishes without its caller.
-func (s *commands) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Move, error) {
+func (s *Commands) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Move, error) {
 	if len(moveIDs) > maxVolumeCount {
 		return nil, fmt.Errorf("%w: %d moves exceed the limit of %d", volume.ErrInvalidArgument, len(moveIDs), maxVolumeCount)
 	}
@@ -55,7 +55,7 @@ func (s *commands) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Mo
 }
 
 // checkCommit repeats the checks whose result may have changed during the warm-up.
-func (s *commands) checkCommit(ctx context.Context, moveID id.Move) (registry.Move, error) {
+func (s *Commands) checkCommit(ctx context.Context, moveID id.Move) (registry.Move, error) {
 	move, err := s.Registry.GetMove(ctx, moveID)
 	switch {
 	case err != nil:
@@ -70,12 +70,12 @@ func (s *commands) checkCommit(ctx context.Context, moveID id.Move) (registry.Mo
 	return move, err
 }
 
-func (s *commands) newAbortedError(move registry.Move) error {
+func (s *Commands) newAbortedError(move registry.Move) error {
 	return fmt.Errorf("%w: volume %q remains in cluster %q, because move %s has ended: %s", ErrWrongState, move.Name, s.Cluster, move.ID, move.Reason)
 }
 
 // markLeaving ends the warm-up. From then on no command changes or attaches the volume.
-func (s *commands) markLeaving(ctx context.Context, move registry.Move) error {
+func (s *Commands) markLeaving(ctx context.Context, move registry.Move) error {
 	if move.State != registry.Warming {
 		return nil
 	}
@@ -102,7 +102,7 @@ func (s *commands) markLeaving(ctx context.Context, move registry.Move) error {
 
 // Abort ends the outgoing move of a volume, if it has one, and returns once the volume can
 // be attached here. After the fence that needs the destination, which may have imported the volume.
-func (s *commands) Abort(ctx context.Context, name string) error {
+func (s *Commands) Abort(ctx context.Context, name string) error {
 	// A concurrent Prepare either stores its move before the listing, or fails on this record.
 	if err := s.Registry.RecordAbort(ctx, name, s.readTime()); err != nil {
 		return err
@@ -130,7 +130,7 @@ func (s *commands) Abort(ctx context.Context, name string) error {
 }
 
 // listMovesForAbort returns the outgoing moves of the volumes called name.
-func (s *commands) listMovesForAbort(ctx context.Context, name string, includeClosed bool) (selected []registry.Move, _ error) {
+func (s *Commands) listMovesForAbort(ctx context.Context, name string, includeClosed bool) (selected []registry.Move, _ error) {
 	if err := s.abortListingSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (s *commands) listMovesForAbort(ctx context.Context, name string, includeCl
 }
 
 // requestAbort needs no answer from the destination only if the volume was never offered.
-func (s *commands) requestAbort(move *registry.Move) error {
+func (s *Commands) requestAbort(move *registry.Move) error {
 	if move.State == registry.Warming {
 		return s.markAborted(move, reasonAborted)
 	}

@@ -18,11 +18,11 @@ func TestVolumeRecoveredFromADestroyedPeerKeepsItsImport(t *testing.T) {
 		require.NoError(m.t, moveVolume(m.ctx, b.Service, "c"))
 		a.crashNodes()
 		c.crashNodes()
-		require.ErrorContains(m.t, b.AbandonMoves(m.ctx, "a"), `its move to cluster "c" is hydrating`)
-		require.NoError(m.t, b.AbandonMoves(m.ctx, "c"))
+		require.ErrorContains(m.t, b.Pairing.AbandonMoves(m.ctx, "a"), `its move to cluster "c" is hydrating`)
+		require.NoError(m.t, b.Pairing.AbandonMoves(m.ctx, "c"))
 		m.clusters = []*testCluster{b}
 		require.False(m.t, b.Volumes.DescribeRecord(m.getOnlyCopy().record).Hydrated)
-		require.ErrorContains(m.t, b.AbandonMoves(m.ctx, "a"), "delete and purge it")
+		require.ErrorContains(m.t, b.Pairing.AbandonMoves(m.ctx, "a"), "delete and purge it")
 	})
 }
 
@@ -35,7 +35,9 @@ func TestPurgeEndsAChainOfHydrationsWhoseFirstSourceIsLost(t *testing.T) {
 		a.crashNodes()
 		m.clusters = []*testCluster{b, c}
 		m.purgeVolume(c)
-		m.waitUntil("b unpairs a", func() bool { return b.AbandonMoves(m.ctx, "a") == nil && b.RemovePeer(m.ctx, "a") == nil })
+		m.waitUntil("b unpairs a", func() bool {
+			return b.Pairing.AbandonMoves(m.ctx, "a") == nil && b.Pairing.RemovePeer(m.ctx, "a") == nil
+		})
 		m.waitUntilSettled()
 		m.collectGarbage()
 	})
@@ -66,7 +68,7 @@ func TestHydrationEndsWithItsLastDependent(t *testing.T) {
 				removeDependent := addDependent(m, b)
 				m.purgeVolume(b)
 				time.Sleep(time.Minute)
-				require.ErrorContains(m.t, a.RemovePeer(m.ctx, "b"), "hydrating")
+				require.ErrorContains(m.t, a.Pairing.RemovePeer(m.ctx, "b"), "hydrating")
 				require.NoError(m.t, removeDependent())
 				m.waitUntilSettled()
 				m.collectGarbage()
@@ -82,11 +84,11 @@ func TestRestoreDoesNotWaitForADestroyedSourceOfAHydration(t *testing.T) {
 		a.crashNodes()
 		m.clusters = []*testCluster{b}
 		b.crashAndRestore(backup)
-		require.ErrorContains(m.t, b.AbandonMoves(m.ctx, "a"), "delete and purge it")
+		require.ErrorContains(m.t, b.Pairing.AbandonMoves(m.ctx, "a"), "delete and purge it")
 		m.waitUntil("the volume is confirmed", func() bool { return m.getOnlyCopy().record.Leaving == 0 })
 		m.purgeVolume(b)
-		require.NoError(m.t, b.AbandonMoves(m.ctx, "a"))
-		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+		require.NoError(m.t, b.Pairing.AbandonMoves(m.ctx, "a"))
+		require.NoError(m.t, b.Pairing.RemovePeer(m.ctx, "a"))
 		m.waitUntilSettled()
 		m.collectGarbage()
 	})

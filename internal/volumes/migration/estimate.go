@@ -17,7 +17,7 @@ const estimateTimeout = 5 * time.Second
 
 // estimateMovedData estimates the blocks that the hydration of record pulls and their stored size, as if no two were equal.
 // A state that cannot be read counts with the whole size of the volume.
-func (s *commands) estimateMovedData(ctx context.Context, record catalog.Volume, index *timeindex.Index) (blockCount, storedBytes uint64, _ error) {
+func (s *Commands) estimateMovedData(ctx context.Context, record catalog.Volume, index *timeindex.Index) (blockCount, storedBytes uint64, _ error) {
 	snapshots, err := s.Catalog.ListSnapshots(ctx, record.ID)
 	if err != nil {
 		return 0, 0, err

@@ -51,7 +51,7 @@ func TestSpaceEstimateCountsBlocksWithoutARetainedWrite(t *testing.T) {
 				}
 				writeContent(append(make([]byte, block.Size-1), 1))
 
-				found, err := a.findCandidate(m.ctx, nil, name, "b")
+				found, err := a.Commands.findCandidate(m.ctx, nil, name, "b")
 				require.NoError(m.t, err)
 				require.InDelta(m.t, sizeBytes+block.Size, found.move.StoredBytes, block.Size)
 			})

@@ -108,8 +108,3 @@ func (s *expirer) selectExpiredMoves(ctx context.Context, moveIDs []id.Move) ([]
 	}
 	return unknown, nil
 }
-
-// CountDegradedRecords returns the number of handover records with fewer than three copies.
-func (s *expirer) CountDegradedRecords(ctx context.Context) (int, error) {
-	return s.Handovers.CountDegradedRecords(ctx, s.selectExpiredMoves)
-}

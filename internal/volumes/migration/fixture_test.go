@@ -137,7 +137,7 @@ func (f *fleet) pairClusters(first, second *testCluster) {
 	for c, peer := range map[*testCluster]*testCluster{first: second, second: first} {
 		credential, err := peer.authority.Issue(pki.RolePeer, c.name, 24*time.Hour)
 		require.NoError(f.t, err)
-		_, err = c.SetPeer(f.ctx, registry.Peer{Name: peer.name, Credential: credential, BitsPerSecond: 1e9}, []string{peer.name})
+		_, err = c.Pairing.SetPeer(f.ctx, registry.Peer{Name: peer.name, Credential: credential, BitsPerSecond: 1e9}, []string{peer.name})
 		require.NoError(f.t, err)
 	}
 }

@@ -66,7 +66,7 @@ func TestUndecidedDepartureToAnUnpairedPeerNeedsAClaim(t *testing.T) {
 		restoreWithoutPeer := func() {
 			a.restoreCatalog(backup)
 			a.startNodes()
-			require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+			require.NoError(m.t, a.Pairing.RemovePeer(m.ctx, "b"))
 		}
 		for range 2 {
 			restoreWithoutPeer()
@@ -76,7 +76,7 @@ func TestUndecidedDepartureToAnUnpairedPeerNeedsAClaim(t *testing.T) {
 			a.crashNodes()
 		}
 		a.startNodes()
-		_, err = a.ClaimVolumes(m.ctx, []string{volumeName})
+		_, err = a.Recovery.ClaimVolumes(m.ctx, []string{volumeName})
 		require.NoError(m.t, err)
 		require.Empty(m.t, a.describeRecovery())
 		claimedEpoch := a.getVolume().OwnershipEpoch
@@ -93,7 +93,7 @@ func TestUndecidedDepartureToAnUnpairedPeerNeedsAClaim(t *testing.T) {
 
 func TestRestoreWaitsForTheRecordsOfEveryNode(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-		require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+		require.NoError(m.t, a.Pairing.RemovePeer(m.ctx, "b"))
 		backup := a.createBackup()
 		m.pairClusters(a, b)
 		m.moveAndSettle(a, "b")
@@ -113,9 +113,9 @@ func TestRestoreWaitsForTheRecordsOfEveryNode(t *testing.T) {
 
 		a.nodes.StartNode("n2", lastDisk)
 		require.Contains(m.t, a.requireUnconfirmed(volumeName), `the clusters ["b"]`)
-		_, err = a.ClaimVolumes(m.ctx, []string{volumeName})
+		_, err = a.Recovery.ClaimVolumes(m.ctx, []string{volumeName})
 		require.ErrorContains(m.t, err, `has moved to cluster "b"`)
-		claimedNames, err := a.ClaimVolumes(m.ctx, nil)
+		claimedNames, err := a.Recovery.ClaimVolumes(m.ctx, nil)
 		require.NoError(m.t, err)
 		require.Empty(m.t, claimedNames)
 	})
@@ -130,7 +130,7 @@ func TestClaimReplacesTheAnswerOfASilentPeer(t *testing.T) {
 		time.Sleep(time.Second)
 		a.startNodes()
 		a.requireUnconfirmed(volumeName)
-		_, err := a.ClaimVolumes(m.ctx, nil)
+		_, err := a.Recovery.ClaimVolumes(m.ctx, nil)
 		require.NoError(m.t, err)
 		m.writeAndSnapshot(a)
 		b.startNodes()
@@ -172,8 +172,8 @@ func TestDestroyedPeerCostsARestoredClusterNoCutOver(t *testing.T) {
 			time.Sleep(time.Second) // The source records the outcome after the command has returned.
 			b.crashNodes()
 			a.crashAndRestore(backup)
-			require.NoError(m.t, a.AbandonMoves(m.ctx, "b"))
-			require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+			require.NoError(m.t, a.Pairing.AbandonMoves(m.ctx, "b"))
+			require.NoError(m.t, a.Pairing.RemovePeer(m.ctx, "b"))
 			m.clusters = m.clusters[:1]
 			m.waitUntilSettled()
 			m.collectGarbage()
@@ -193,8 +193,8 @@ func TestDestroyedPeerCostsARestoredClusterNoCutOver(t *testing.T) {
 			m.waitUntilSettled()
 			a.crashNodes()
 			b.crashAndRestore(backup)
-			require.NoError(m.t, b.AbandonMoves(m.ctx, "a"))
-			require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+			require.NoError(m.t, b.Pairing.AbandonMoves(m.ctx, "a"))
+			require.NoError(m.t, b.Pairing.RemovePeer(m.ctx, "a"))
 			m.waitUntilSettled()
 			m.requireExactHistory(volumeCopy{b, b.getVolume()}, 1)
 		})
@@ -208,7 +208,7 @@ func TestWordOfAPeerRemovesNoRestoredVolume(t *testing.T) {
 		_, err := b.Catalog.CreateVolume(m.ctx, forged)
 		require.NoError(m.t, err)
 		_, err = b.Registry.UpdateMove(m.ctx, 1, func(move *registry.Move) error {
-			*move = b.newIncomingMove("a", registry.Proposal{Name: volumeName, SourceVolume: a.getVolume().ID})
+			*move = b.driver.destination.newIncomingMove("a", registry.Proposal{Name: volumeName, SourceVolume: a.getVolume().ID})
 			move.State, move.ImportedAt, move.Root, move.Lineage, move.Epoch = registry.Completed, b.readTime(), forged.Root, forged.Lineage, 1
 			return nil
 		})
@@ -224,9 +224,9 @@ func TestWordOfAPeerRemovesNoRestoredVolume(t *testing.T) {
 func TestRestoreKeepsTheCopyOfAMoveWithThePairingsCredential(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, _ *testCluster) {
 		backup := a.createBackup()
-		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b", KeepsCopy: true})
+		moves, err := a.Commands.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b", KeepsCopy: true})
 		require.NoError(m.t, err)
-		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		_, err = a.Commands.Commit(m.ctx, []id.Move{moves[0].ID})
 		require.NoError(m.t, err)
 		m.waitUntilSettled()
 		a.crashAndRestore(backup)
@@ -262,11 +262,11 @@ func TestDestinationWithoutRecordsRefusesNoVolumeThatItHasPassedOn(t *testing.T)
 
 func TestVolumeWithTheNameOfAKeptCopyBlocksNoRelease(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, _ *testCluster) {
-		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b", KeepsCopy: true})
+		moves, err := a.Commands.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b", KeepsCopy: true})
 		require.NoError(m.t, err)
 		_, err = a.Volumes.Create(m.ctx, volume.CreateRequest{Name: formatRecoveredName(volumeName, moves[0].ID), SizeBytes: 1 << 20})
 		require.NoError(m.t, err)
-		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		_, err = a.Commands.Commit(m.ctx, []id.Move{moves[0].ID})
 		require.NoError(m.t, err)
 		m.waitUntilSettled()
 		_, renamed := m.listCopies()

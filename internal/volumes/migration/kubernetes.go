@@ -39,7 +39,7 @@ func assignKubernetesClaims(request PrepareRequest, candidates []candidate) erro
 }
 
 // recheckKubernetesClaims finds a claim that was bound before its destination had recorded the move. Each request lists all volumes there, so the moves share it.
-func (s *commands) recheckKubernetesClaims(ctx context.Context, moves []registry.Move) error {
+func (s *Commands) recheckKubernetesClaims(ctx context.Context, moves []registry.Move) error {
 	claimsByPeer := map[string][]claimlabels.Reference{}
 	for _, move := range moves {
 		if move.State == registry.Warming && move.Claim.GrantedNamespace != "" {

@@ -25,15 +25,15 @@ func TestCommitRefusesAClaimThatWasBoundAfterTheFirstCheck(t *testing.T) {
 			require.NoError(t, err)
 		}
 		createClaimedVolume(source)
-		moves, err := source.Prepare(f.ctx, PrepareRequest{Names: []string{"pvc-a"}, Peer: "b", Namespace: "shop"})
+		moves, err := source.Commands.Prepare(f.ctx, PrepareRequest{Names: []string{"pvc-a"}, Peer: "b", Namespace: "shop"})
 		require.NoError(t, err)
 		createClaimedVolume(destination)
 
-		_, err = source.Commit(f.ctx, []id.Move{moves[0].ID})
+		_, err = source.Commands.Commit(f.ctx, []id.Move{moves[0].ID})
 		require.ErrorIs(t, err, ErrRefused)
 		require.ErrorContains(t, err, `claim shop/orders already has volume "pvc-b"`)
 		require.NoError(t, destination.Volumes.Delete(f.ctx, volume.DeleteRequest{Name: "pvc-b"}))
-		_, err = source.Commit(f.ctx, []id.Move{moves[0].ID})
+		_, err = source.Commands.Commit(f.ctx, []id.Move{moves[0].ID})
 		require.NoError(t, err)
 	})
 }

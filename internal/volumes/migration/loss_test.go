@@ -43,12 +43,12 @@ func TestNodesReportAPeerThatTheRestoreOmits(t *testing.T) {
 		f.pairClusters(a, former)
 		model := f.createVolume(a)
 		model.writeAndSnapshot(a)
-		require.NoError(t, a.RemovePeer(f.ctx, "former"))
+		require.NoError(t, a.Pairing.RemovePeer(f.ctx, "former"))
 		backup := a.createBackup()
 		f.pairClusters(a, b)
 		require.NoError(t, moveVolume(f.ctx, a.Service, "b"))
 		f.waitUntilSettled()
-		require.NoError(t, a.RemovePeer(f.ctx, "b"))
+		require.NoError(t, a.Pairing.RemovePeer(f.ctx, "b"))
 		a.crashAndRestore(backup)
 
 		time.Sleep(time.Minute)
@@ -84,7 +84,7 @@ func TestSourceRefusesTheInstantsOfADestroyedDestination(t *testing.T) {
 				} else {
 					m.gate.closeAt(transition{}) // The suspended commit stays suspended.
 				}
-				require.NoError(m.t, a.AbandonMoves(m.ctx, "b"))
+				require.NoError(m.t, a.Pairing.AbandonMoves(m.ctx, "b"))
 				records, err := a.Catalog.ListVolumes(m.ctx)
 				require.NoError(m.t, err)
 				m.requireExactHistory(volumeCopy{a, records[0]}, 1)
@@ -115,7 +115,7 @@ func TestRestoredHydrationEndsWithoutItsSource(t *testing.T) {
 		a.crashNodes()
 		b.crashAndRestore(backup)
 
-		m.waitUntil("a can be unpaired", func() bool { return b.RemovePeer(m.ctx, "a") == nil })
+		m.waitUntil("a can be unpaired", func() bool { return b.Pairing.RemovePeer(m.ctx, "a") == nil })
 		m.waitUntilSettled()
 		m.requireExactHistory(m.getOnlyCopy(), 1)
 	})
@@ -128,7 +128,7 @@ func TestBackupOfAnAbandonedHydrationStopsNoCollection(t *testing.T) {
 		b.createBackup()
 		a.crashNodes()
 		m.purgeVolume(b)
-		require.NoError(m.t, b.AbandonMoves(m.ctx, "a"))
+		require.NoError(m.t, b.Pairing.AbandonMoves(m.ctx, "a"))
 		_, err := b.collector.Collect(m.ctx, "")
 		require.NoError(m.t, err)
 	})
@@ -140,7 +140,7 @@ func TestOutcomeExpiresOnlyWhenNoBackupNeedsIt(t *testing.T) {
 		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
 		m.waitUntilSettled()
 		expireAndList := func(c *testCluster) []registry.Move {
-			require.NoError(m.t, c.expireOutcomes(m.ctx, 0))
+			require.NoError(m.t, c.expirer.expireOutcomes(m.ctx, 0))
 			moves, err := c.Registry.ListMoves(m.ctx, true)
 			require.NoError(m.t, err)
 			return moves
@@ -254,7 +254,7 @@ func TestAttachedOrPreparedVolumeOfARestorePlanDoesNotMove(t *testing.T) {
 		require.NoError(m.t, err)
 		m.gate.open()
 		require.ErrorIs(m.t, <-moveResult, volume.ErrRestoreUnfinished)
-		require.NoError(m.t, a.Abort(m.ctx, volumeName))
+		require.NoError(m.t, a.Commands.Abort(m.ctx, volumeName))
 		require.ErrorIs(m.t, moveVolume(m.ctx, a.Service, "b"), volume.ErrRestoreUnfinished)
 		require.NoError(m.t, a.Volumes.EndRestorePlan(m.ctx, plan.ID, 0))
 		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))

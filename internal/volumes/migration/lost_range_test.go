@@ -57,7 +57,7 @@ func TestLostRangeHasNoTimeout(t *testing.T) {
 				require.NoError(m.t, err)
 				require.Len(m.t, health.UnfinishedRestores, 1)
 
-				_, err = a.ClaimVolumes(m.ctx, nil) // The nodes that are down may have handover records.
+				_, err = a.Recovery.ClaimVolumes(m.ctx, nil) // The nodes that are down may have handover records.
 				require.NoError(m.t, err)
 				m.writeBlock(a)
 				for _, name := range downNodes {

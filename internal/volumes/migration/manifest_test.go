@@ -34,7 +34,7 @@ func TestRestoreRecoversEverySnapshotOfAnArrival(t *testing.T) {
 				}
 				b.crashAndRestore(backup)
 				if isUnpaired {
-					require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+					require.NoError(m.t, b.Pairing.RemovePeer(m.ctx, "a"))
 					a.startNodes()
 				}
 				m.waitUntilSettled()

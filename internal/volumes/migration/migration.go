@@ -79,66 +79,81 @@ type Config struct {
 	Logger          *slog.Logger
 }
 
-// Service runs the commands of moves and pairing on any node, and drives this node's share of the open moves.
-// Each part uses only those before it.
+// Service connects the parts that move volumes, and runs their background tasks. Any node runs the commands of the exported ones.
 type Service struct {
 	*core
-	*admission
-	*source
-	*destination
-	*hydrator
-	*commands
-	*reporter
-	*driver
-	*historyExchange
-	*claimLog
-	*replayer
-	*ownerSelector
-	*recovery
-	*expirer
-	*pairing
+	Commands *Commands
+	Pairing  *Pairing
+	Recovery *Recovery
+	Reporter *Reporter
+
+	hydrator *hydrator
+	driver   *driver
+	claimLog *claimLog
+	expirer  *expirer
 }
 
-// NewService registers the service's methods on config.Link.
+// NewService registers the parts' methods on config.Link. Each part uses only those before it.
 func NewService(config Config) *Service {
-	s := &Service{core: &core{config}}
-	s.admission = &admission{core: s.core}
-	s.source = &source{core: s.core}
-	s.destination = &destination{core: s.core}
-	s.hydrator = &hydrator{core: s.core, destination: s.destination}
-	s.commands = &commands{core: s.core, admission: s.admission, abortListingSlots: semaphore.NewWeighted(abortListingConcurrency)}
-	s.reporter = &reporter{core: s.core}
-	s.driver = &driver{core: s.core, source: s.source, destination: s.destination, hydrator: s.hydrator, steps: stepTracker{steps: map[stepKey]stepProgress{}}}
-	s.historyExchange = &historyExchange{core: s.core, source: s.source, destination: s.destination}
-	s.claimLog = newClaimLog(s.core)
-	s.replayer = &replayer{core: s.core, source: s.source, destination: s.destination, hydrator: s.hydrator, historyExchange: s.historyExchange, claimLog: s.claimLog}
-	s.ownerSelector = &ownerSelector{core: s.core, historyExchange: s.historyExchange, claimLog: s.claimLog}
-	s.recovery = &recovery{core: s.core, replayer: s.replayer, ownerSelector: s.ownerSelector, claimLog: s.claimLog}
-	s.expirer = &expirer{core: s.core, claimLog: s.claimLog}
-	s.pairing = &pairing{core: s.core, admission: s.admission, source: s.source, destination: s.destination, hydrator: s.hydrator, replayer: s.replayer}
-	s.config = hydration.Config{
-		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index, OnProgress: s.steps.recordStoredBatch,
-	}
-	s.registerHandlers()
+	c := &core{config}
+	s := &Service{core: c, Reporter: &Reporter{core: c}, claimLog: newClaimLog(c)}
+	admission, source, destination := &admission{core: c}, &source{core: c}, &destination{core: c}
+	s.hydrator = &hydrator{core: c, destination: destination}
+	s.driver = &driver{core: c, source: source, destination: destination, hydrator: s.hydrator, steps: stepTracker{steps: map[stepKey]stepProgress{}}}
+	s.hydrator.config = hydration.Config{Catalog: c.Catalog, Registry: c.Registry, Gateway: c.Gateway, Index: c.Index, OnProgress: s.driver.steps.recordStoredBatch}
+	s.expirer = &expirer{core: c, claimLog: s.claimLog}
+	s.Commands = &Commands{core: c, admission: admission, abortListingSlots: semaphore.NewWeighted(abortListingConcurrency)}
+	history := &historyExchange{core: c, source: source, destination: destination}
+	replayer := &replayer{core: c, source: source, destination: destination, hydrator: s.hydrator, historyExchange: history, claimLog: s.claimLog}
+	selector := &ownerSelector{core: c, historyExchange: history, claimLog: s.claimLog}
+	s.Recovery = &Recovery{core: c, replayer: replayer, ownerSelector: selector, claimLog: s.claimLog}
+	s.Pairing = &Pairing{core: c, admission: admission, source: source, destination: destination, hydrator: s.hydrator, replayer: replayer}
+
+	c.Link.ClusterName = c.Cluster
+	link.Handle(c.Link, checkMethod, admission.handleCheck)
+	link.Handle(c.Link, prepareMethod, destination.handlePrepare)
+	link.Handle(c.Link, importMethod, requireReplayedMoves(c, destination.handleImport))
+	link.Handle(c.Link, refuseMethod, requireReplayedMoves(c, destination.handleRefuse))
+	link.Handle(c.Link, reportMethod, s.Reporter.handleReport)
+	link.Handle(c.Link, offerMethod, requireReplayedMoves(c, source.handleOffer))
+	link.Handle(c.Link, snapshotsMethod, source.handleSnapshots)
+	link.Handle(c.Link, releaseMethod, requireReplayedMoves(c, source.handleRelease))
+	link.Handle(c.Link, historyMethod, history.handleHistory)
+	link.Handle(c.Link, manifestMethod, history.handleManifest)
+	link.Handle(c.Link, manifestPageMethod, history.handleManifestPage)
+	link.Handle(c.Link, searchMethod, requireReplayedMoves(c, selector.handleSearch))
+	link.Handle(c.Link, claimMethod, requireReplayedMoves(c, s.claimLog.handleClaims))
+	link.Handle(c.Link, gatewaysMethod, s.Pairing.handleGateways)
+	link.Handle(c.Link, expirableMethod, s.expirer.selectExpirableMoves)
 	return s
 }
 
 // Run serves the peers that connect to listener and drives moves, until ctx ends.
 func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.Registry.Run(ctx) })
-	group.Go(func() error { return s.Handovers.Run(ctx, s.selectExpiredMoves) })
+	for _, task := range []func(context.Context) error{
+		s.Registry.Run, s.driver.driveMoves, s.expirer.expireOutcomesPeriodically, s.hydrator.endUnneededHydrationsPeriodically, s.Pairing.followGateways,
+		s.claimLog.deliverClaims, (&earlierMoveRecorder{core: s.core, hydrator: s.hydrator}).recordEarlierMovesOnce,
+	} {
+		group.Go(func() error { return task(ctx) })
+	}
+	group.Go(func() error { return s.Handovers.Run(ctx, s.expirer.selectExpiredMoves) })
 	group.Go(func() error { return s.Link.Serve(ctx, listener) })
-	group.Go(func() error { return s.driveMoves(ctx) })
-	group.Go(func() error { return s.expireOutcomesPeriodically(ctx) })
-	group.Go(func() error { return s.endUnneededHydrationsPeriodically(ctx) })
-	group.Go(func() error { return s.followGateways(ctx) })
-	group.Go(func() error {
-		return (&earlierMoveRecorder{core: s.core, hydrator: s.hydrator}).recordEarlierMovesOnce(ctx)
-	})
-	group.Go(func() error { return s.deliverClaims(ctx) })
 	restoreChanged := make(chan struct{}, 1)
 	group.Go(func() error { return s.Catalog.WatchRestore(ctx, func() { notify.Send(restoreChanged) }) })
-	group.Go(func() error { return s.recoverAfterRestores(ctx, restoreChanged) })
+	group.Go(func() error { return s.Recovery.recoverAfterRestores(ctx, restoreChanged) })
 	return group.Wait()
+}
+
+// ListWarnings describes the blocked moves that this node drives, and the peers that only other nodes reach. It does not block.
+func (s *Service) ListWarnings() []string { return s.driver.listWarnings() }
+
+// GetRecoveryStatus reads only this cluster's catalog.
+func (s *Service) GetRecoveryStatus(ctx context.Context) (RecoveryStatus, error) {
+	return s.Recovery.getStatus(ctx)
+}
+
+// CountDegradedRecords returns the number of handover records with fewer than three copies.
+func (s *Service) CountDegradedRecords(ctx context.Context) (int, error) {
+	return s.Handovers.CountDegradedRecords(ctx, s.expirer.selectExpiredMoves)
 }

@@ -72,9 +72,9 @@ func (m *volumeModel) writeBlock(c *testCluster) {
 }
 
 func moveVolume(ctx context.Context, source *Service, destination string) error {
-	moves, err := source.Prepare(ctx, PrepareRequest{Names: []string{volumeName}, Peer: destination})
+	moves, err := source.Commands.Prepare(ctx, PrepareRequest{Names: []string{volumeName}, Peer: destination})
 	if err == nil {
-		_, err = source.Commit(ctx, []id.Move{moves[0].ID})
+		_, err = source.Commands.Commit(ctx, []id.Move{moves[0].ID})
 	}
 	return err
 }

@@ -21,8 +21,8 @@ const (
 	maxAddressCount  = 64
 )
 
-// pairing adds, follows and removes peers.
-type pairing struct {
+// Pairing adds, follows and removes peers.
+type Pairing struct {
 	*core
 	admission   *admission
 	source      *source
@@ -33,7 +33,7 @@ type pairing struct {
 
 // SetPeer stores a peer. Without Addresses or BitsPerSecond it keeps the stored
 // value, and a new peer gets defaultAddresses or DefaultBitsPerSecond.
-func (s *pairing) SetPeer(ctx context.Context, peer registry.Peer, defaultAddresses []string) (registry.Peer, error) {
+func (s *Pairing) SetPeer(ctx context.Context, peer registry.Peer, defaultAddresses []string) (registry.Peer, error) {
 	if err := s.validatePeer(peer); err != nil {
 		return registry.Peer{}, fmt.Errorf("%w: %w", volume.ErrInvalidArgument, err)
 	}
@@ -67,7 +67,7 @@ func (s *pairing) SetPeer(ctx context.Context, peer registry.Peer, defaultAddres
 	}, findOpenMove)
 }
 
-func (s *pairing) validatePeer(peer registry.Peer) error {
+func (s *Pairing) validatePeer(peer registry.Peer) error {
 	identity, err := peer.Credential.GetIdentity()
 	switch err = cmp.Or(id.ValidateName(peer.Name), err); {
 	case err != nil:
@@ -83,11 +83,11 @@ func (s *pairing) validatePeer(peer registry.Peer) error {
 }
 
 // RemovePeer ends all access by a peer and to it. It fails while a move with that peer needs the link.
-func (s *pairing) RemovePeer(ctx context.Context, name string) error {
+func (s *Pairing) RemovePeer(ctx context.Context, name string) error {
 	return s.Registry.RemovePeer(ctx, name, s.Registry.RequireNoMoveStart(func() error { return s.checkNoOpenMove(ctx, name) }))
 }
 
-func (s *pairing) checkNoOpenMove(ctx context.Context, peer string) error {
+func (s *Pairing) checkNoOpenMove(ctx context.Context, peer string) error {
 	moves, err := s.Registry.ListMoves(ctx, false)
 	for _, move := range moves {
 		if move.Peer == peer && move.State.NeedsSource() {
@@ -98,6 +98,6 @@ func (s *pairing) checkNoOpenMove(ctx context.Context, peer string) error {
 }
 
 // CheckPeer verifies that a peer answers, accepts this cluster and has a similar cluster time.
-func (s *pairing) CheckPeer(ctx context.Context, name string) error {
+func (s *Pairing) CheckPeer(ctx context.Context, name string) error {
 	return s.admission.checkDestination(ctx, name, checkRequest{Version: protocolVersion})
 }

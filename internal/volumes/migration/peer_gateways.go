@@ -26,7 +26,7 @@ var gatewaysMethod = transport.Method{Code: 0x08f1, Name: "move.gateways"}
 
 // handleGateways replaces each address that has left this cluster with that of another node. A caller
 // that does not list this node's address connects through a proxy, which it must not bypass.
-func (s *pairing) handleGateways(_ context.Context, _ string, addresses []string) ([]string, error) {
+func (s *Pairing) handleGateways(_ context.Context, _ string, addresses []string) ([]string, error) {
 	members := s.Members.GetSnapshot()
 	if self, _ := members.GetNode(s.Self); !slices.Contains(addresses, self.Address) || len(addresses) > maxAddressCount {
 		return addresses, nil
@@ -46,7 +46,7 @@ func (s *pairing) handleGateways(_ context.Context, _ string, addresses []string
 }
 
 // followGateways keeps the addresses of all peers current. It returns nil when ctx ends.
-func (s *pairing) followGateways(ctx context.Context) error {
+func (s *Pairing) followGateways(ctx context.Context) error {
 	for retry.Sleep(ctx, gatewayPollInterval) == nil {
 		s.Link.RefreshRelays()
 		if s.Members.GetSnapshot().SelectOwner(gatewayPollerKey) != s.Self {
@@ -66,7 +66,7 @@ func (s *pairing) followGateways(ctx context.Context) error {
 	return nil
 }
 
-func (s *pairing) updateGateways(ctx context.Context, peer registry.Peer) (err error) {
+func (s *Pairing) updateGateways(ctx context.Context, peer registry.Peer) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, gatewayPollTimeout)
 	defer cancel()
 	var addresses []string

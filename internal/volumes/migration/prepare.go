@@ -61,7 +61,7 @@ type candidate struct {
 }
 
 // GetAbortTimes returns the time of the last abort for each of names, or zero. It rises with each abort, whatever the clocks do.
-func (s *commands) GetAbortTimes(ctx context.Context, names []string) (map[string]clock.Timestamp, error) {
+func (s *Commands) GetAbortTimes(ctx context.Context, names []string) (map[string]clock.Timestamp, error) {
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	if len(names) > maxVolumeCount {
 		return nil, fmt.Errorf("%w: a move takes 1 to %d volumes, not %d", volume.ErrInvalidArgument, maxVolumeCount, len(names))
@@ -78,7 +78,7 @@ func (s *commands) GetAbortTimes(ctx context.Context, names []string) (map[strin
 }
 
 // getEarlierAbortTimes returns the times of the aborts that precede request.
-func (s *commands) getEarlierAbortTimes(ctx context.Context, request PrepareRequest) (map[string]clock.Timestamp, error) {
+func (s *Commands) getEarlierAbortTimes(ctx context.Context, request PrepareRequest) (map[string]clock.Timestamp, error) {
 	if request.AbortTimes == nil {
 		return s.GetAbortTimes(ctx, request.Names)
 	}
@@ -93,7 +93,7 @@ func (s *commands) getEarlierAbortTimes(ctx context.Context, request PrepareRequ
 // Prepare starts the warm-up, and returns one move for each distinct name, sorted by name.
 // It fences nobody. A volume that is moving or has moved to the peer yields that move.
 // If any volume cannot move, Prepare changes nothing.
-func (s *commands) Prepare(ctx context.Context, request PrepareRequest) ([]registry.Move, error) {
+func (s *Commands) Prepare(ctx context.Context, request PrepareRequest) ([]registry.Move, error) {
 	names := slices.Compact(slices.Sorted(slices.Values(request.Names)))
 	if len(names) == 0 || len(names) > maxVolumeCount || request.WarmTime < 0 || request.WarmTime > maxWarmTime {
 		return nil, fmt.Errorf("%w: a move takes 1 to %d volumes and a warm-up of at most %s, not %d and %s",
@@ -142,7 +142,7 @@ func (s *commands) Prepare(ctx context.Context, request PrepareRequest) ([]regis
 	return mapConcurrently(candidates, func(c candidate) (registry.Move, error) { return s.startWarming(ctx, c, request.WarmTime) })
 }
 
-func (s *commands) findCandidate(ctx context.Context, open []registry.Move, name, peer string) (candidate, error) {
+func (s *Commands) findCandidate(ctx context.Context, open []registry.Move, name, peer string) (candidate, error) {
 	record, err := s.Catalog.GetVolumeByName(ctx, name)
 	if err != nil {
 		return candidate{}, err
@@ -205,7 +205,7 @@ func findLastOutgoingMove(moves []registry.Move, name string) (last registry.Mov
 }
 
 // checkCandidates also limits the estimates, which ignore deduplication, to the size of the pool.
-func (s *commands) checkCandidates(ctx context.Context, request PrepareRequest, candidates []candidate) error {
+func (s *Commands) checkCandidates(ctx context.Context, request PrepareRequest, candidates []candidate) error {
 	if err := assignKubernetesClaims(request, candidates); err != nil {
 		return err
 	}
@@ -234,7 +234,7 @@ func (s *commands) checkCandidates(ctx context.Context, request PrepareRequest, 
 	return s.admission.checkDestination(ctx, request.Peer, check)
 }
 
-func (s *commands) startWarming(ctx context.Context, c candidate, warmTime time.Duration) (move registry.Move, err error) {
+func (s *Commands) startWarming(ctx context.Context, c candidate, warmTime time.Duration) (move registry.Move, err error) {
 	if c.move.State == "" {
 		if err := s.createMove(ctx, c); err != nil {
 			return move, err
@@ -251,7 +251,7 @@ func (s *commands) startWarming(ctx context.Context, c candidate, warmTime time.
 }
 
 // createMove pins the volume's root and its heat map, and stores the move.
-func (s *commands) createMove(ctx context.Context, c candidate) (err error) {
+func (s *Commands) createMove(ctx context.Context, c candidate) (err error) {
 	move := c.move
 	if move.PeerIdentity, err = s.Registry.GetPeerIdentity(ctx, move.Peer); err != nil {
 		return err
@@ -280,7 +280,7 @@ func (s *commands) createMove(ctx context.Context, c candidate) (err error) {
 }
 
 // requireNoLaterAbort fails a transaction if the volume of c was aborted during this attempt, or since the first attempt of its request.
-func (s *commands) requireNoLaterAbort(ctx context.Context, c candidate) catalog.Option {
+func (s *Commands) requireNoLaterAbort(ctx context.Context, c candidate) catalog.Option {
 	return func(tx *catalog.Transaction) error {
 		var abortTime clock.Timestamp
 		err := s.Registry.ReadAbortTime(c.move.Name, &abortTime)(tx)

@@ -93,28 +93,9 @@ type Report struct {
 	Volume *volume.Info
 }
 
-func (s *Service) registerHandlers() {
-	s.Link.ClusterName = s.Cluster
-	link.Handle(s.Link, checkMethod, s.handleCheck)
-	link.Handle(s.Link, prepareMethod, s.handlePrepare)
-	link.Handle(s.Link, importMethod, requireReplayedMoves(s, s.handleImport))
-	link.Handle(s.Link, refuseMethod, requireReplayedMoves(s, s.handleRefuse))
-	link.Handle(s.Link, reportMethod, s.handleReport)
-	link.Handle(s.Link, offerMethod, requireReplayedMoves(s, s.handleOffer))
-	link.Handle(s.Link, snapshotsMethod, s.handleSnapshots)
-	link.Handle(s.Link, releaseMethod, requireReplayedMoves(s, s.handleRelease))
-	link.Handle(s.Link, historyMethod, s.handleHistory)
-	link.Handle(s.Link, manifestMethod, s.handleManifest)
-	link.Handle(s.Link, manifestPageMethod, s.handleManifestPage)
-	link.Handle(s.Link, searchMethod, requireReplayedMoves(s, s.handleSearch))
-	link.Handle(s.Link, claimMethod, requireReplayedMoves(s, s.handleClaims))
-	link.Handle(s.Link, gatewaysMethod, s.handleGateways)
-	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)
-}
-
 // requireReplayedMoves returns handler, preceded by checkMovesReplayed.
 func requireReplayedMoves[Request, Response any](
-	s *Service, handler func(context.Context, string, Request) (Response, error),
+	s *core, handler func(context.Context, string, Request) (Response, error),
 ) func(context.Context, string, Request) (Response, error) {
 	return func(ctx context.Context, peer string, request Request) (response Response, err error) {
 		if err := s.checkMovesReplayed(ctx); err != nil {

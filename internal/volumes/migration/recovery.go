@@ -18,8 +18,8 @@ import (
 
 const minRecoveryDelay, maxRecoveryDelay = 100 * time.Millisecond, 2 * time.Second
 
-// recovery takes a restored catalog through its stages.
-type recovery struct {
+// Recovery takes a restored catalog through its stages.
+type Recovery struct {
 	*core
 	replayer      *replayer
 	ownerSelector *ownerSelector
@@ -28,7 +28,7 @@ type recovery struct {
 
 // recoverAfterRestores brings a restored catalog into agreement with the handover records and the other clusters,
 // until ctx ends. The first stage replays the lost moves. The second selects the owner of each volume.
-func (s *recovery) recoverAfterRestores(ctx context.Context, restoreChanged <-chan struct{}) error {
+func (s *Recovery) recoverAfterRestores(ctx context.Context, restoreChanged <-chan struct{}) error {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for delay := minRecoveryDelay; ; {
 		restore, err := s.Catalog.GetRestore(ctx)
@@ -52,7 +52,7 @@ func (s *recovery) recoverAfterRestores(ctx context.Context, restoreChanged <-ch
 	}
 }
 
-func (s *recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore) error {
+func (s *Recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore) error {
 	peers, err := s.Registry.ListPeers(ctx)
 	var names []string
 	for _, peer := range peers {
@@ -84,7 +84,7 @@ func (s *recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore
 // ClaimVolumes makes this cluster the owner of the unconfirmed volumes in names, or of all if names is empty.
 // It refuses a volume that is known to have another owner, or omits it from all. It returns the names that it has confirmed.
 // An unknown owner is fenced at its first contact with this cluster.
-func (s *recovery) ClaimVolumes(ctx context.Context, names []string) (claimedNames []string, _ error) {
+func (s *Recovery) ClaimVolumes(ctx context.Context, names []string) (claimedNames []string, _ error) {
 	restore, restoreErr := s.Catalog.GetRestore(ctx)
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
 	if err := errors.Join(restoreErr, volumesErr); err != nil {

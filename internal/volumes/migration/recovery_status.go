@@ -23,8 +23,7 @@ type RecoveryStatus struct {
 	IsProblem bool
 }
 
-// GetRecoveryStatus reads only this cluster's catalog.
-func (s *recovery) GetRecoveryStatus(ctx context.Context) (status RecoveryStatus, _ error) {
+func (s *Recovery) getStatus(ctx context.Context) (status RecoveryStatus, _ error) {
 	restore, err := s.Catalog.GetRestore(ctx)
 	if err != nil || restore.Time == 0 {
 		return status, err
@@ -52,7 +51,7 @@ func (s *recovery) GetRecoveryStatus(ctx context.Context) (status RecoveryStatus
 	return status, errors.Join(peersErr, missingErr, volumesErr, lossesErr)
 }
 
-func (s *recovery) describeWait(ctx context.Context, restore catalog.Restore, missingPeers []string) string {
+func (s *Recovery) describeWait(ctx context.Context, restore catalog.Restore, missingPeers []string) string {
 	const unpairHint = ", and `varve cluster unpair` for one that is gone"
 	var downNodes []id.Node
 	for _, node := range s.Members.GetSnapshot().ListNodes() {
@@ -80,7 +79,7 @@ func (s *recovery) describeWait(ctx context.Context, restore catalog.Restore, mi
 }
 
 // describeLostArrivals returns "" from the first backup after restore.
-func (s *recovery) describeLostArrivals(ctx context.Context, restore catalog.Restore) (string, error) {
+func (s *Recovery) describeLostArrivals(ctx context.Context, restore catalog.Restore) (string, error) {
 	if backupTimes, err := s.Catalog.GetBackupTimes(ctx); err != nil || backupTimes.Latest > restore.Time {
 		return "", err
 	}

@@ -25,7 +25,7 @@ func TestRestoreRecoversAnArrivalFromAnUnpairedSource(t *testing.T) {
 		m.moveAndSettle(a, "b")
 		a.crashNodes()
 		b.crashAndRestore(backup)
-		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+		require.NoError(m.t, b.Pairing.RemovePeer(m.ctx, "a"))
 		a.startNodes()
 		m.waitUntilSettled()
 		m.collectGarbage()
@@ -47,11 +47,11 @@ func TestRestoreRenamesAVolumeThatMovedToAFormerPeer(t *testing.T) {
 			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 				backup := a.createBackup()
 				test.move(m, a, "b")
-				require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+				require.NoError(m.t, b.Pairing.RemovePeer(m.ctx, "a"))
 				if a.crashAndRestore(backup); test.isReplaced {
 					m.pairClusters(a, m.startCluster(&testCluster{name: "b"}))
 				} else {
-					require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+					require.NoError(m.t, a.Pairing.RemovePeer(m.ctx, "b"))
 				}
 				m.waitUntilSettled()
 				owners, renamed := m.listCopies()
@@ -76,9 +76,9 @@ func TestOlderCopyNeverReplacesAPurgedOwner(t *testing.T) {
 				a.crashAndRestore(olderBackup)
 				m.waitUntilSettled()
 				if movesOlderCopy {
-					moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{m.getOnlyCopy().record.Name}, Peer: "c"})
+					moves, err := a.Commands.Prepare(m.ctx, PrepareRequest{Names: []string{m.getOnlyCopy().record.Name}, Peer: "c"})
 					require.NoError(m.t, err)
-					_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+					_, err = a.Commands.Commit(m.ctx, []id.Move{moves[0].ID})
 					require.NoError(m.t, err)
 				}
 				b.crashAndRestore(newerBackup)

@@ -15,7 +15,7 @@ import (
 
 func (m *volumeModel) restoreWithoutPeer(c *testCluster, backup catalog.Backup, peer string) {
 	c.crashAndRestore(backup)
-	require.NoError(m.t, c.RemovePeer(m.ctx, peer))
+	require.NoError(m.t, c.Pairing.RemovePeer(m.ctx, peer))
 	m.waitUntilSettled()
 }
 
@@ -25,7 +25,7 @@ func TestRepeatedRestoreKeepsTheOrderOfMoves(t *testing.T) {
 		m.moveAndSettle(a, "b")
 		m.writeAndSnapshot(b)
 		m.moveAndSettle(b, "a")
-		require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+		require.NoError(m.t, a.Pairing.RemovePeer(m.ctx, "b"))
 		for range 2 {
 			m.restoreWithoutPeer(b, backup, "a")
 			owners, _ := m.listCopies()
@@ -39,7 +39,7 @@ func TestRestoreRetainsAnArrivalFromAFormerPeerForItsBackup(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 		backup := b.createBackup()
 		m.moveAndSettle(a, "b")
-		require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+		require.NoError(m.t, a.Pairing.RemovePeer(m.ctx, "b"))
 		m.restoreWithoutPeer(b, backup, "a")
 		m.purgeVolume(b)
 		m.collectGarbage()
@@ -129,14 +129,14 @@ func TestSimultaneousRestoresKeepTheNameOfAVolumeThatLeftWithoutAPeerIdentity(t 
 }
 
 func (m *volumeModel) moveWithoutPeerIdentity(source *testCluster, destination string) {
-	moves, err := source.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: destination})
+	moves, err := source.Commands.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: destination})
 	require.NoError(m.t, err)
 	_, err = source.Registry.UpdateMove(m.ctx, moves[0].ID, func(move *registry.Move) error {
 		move.PeerIdentity = nil // An earlier release writes none.
 		return nil
 	})
 	require.NoError(m.t, err)
-	_, err = source.Commit(m.ctx, []id.Move{moves[0].ID})
+	_, err = source.Commands.Commit(m.ctx, []id.Move{moves[0].ID})
 	require.NoError(m.t, err)
 	m.waitUntilSettled()
 }
@@ -149,7 +149,7 @@ func TestArrivalOfAnotherVolumeWithTheSameNameHidesNoDeparture(t *testing.T) {
 		m.moveAndSettle(b, "c")
 		successor := m.createVolume(b)
 		m.moveAndSettle(b, "a")
-		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+		require.NoError(m.t, b.Pairing.RemovePeer(m.ctx, "a"))
 		m.restoreWithoutPeer(a, backup, "b")
 		owners, renamed := m.listCopies()
 		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
@@ -205,7 +205,7 @@ func TestRepeatedMergeOfAChainOpensNoFurtherMove(t *testing.T) {
 				require.NoError(t, moveVolume(f.ctx, b.Service, "a"))
 				r.restartClusters("abc")
 				time.Sleep(time.Minute)
-				require.NoError(t, b.RemovePeer(f.ctx, "absent"))
+				require.NoError(t, b.Pairing.RemovePeer(f.ctx, "absent"))
 				time.Sleep(time.Minute)
 				if isRestoredAgain {
 					createBackups()
@@ -301,17 +301,17 @@ func TestRestoreDoesNotReuseARecoveredNameThatHasMovedAway(t *testing.T) {
 				m.pairClusters(a, c)
 				r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), c: c.createBackup()}}
 				m.moveAndSettle(a, "b")
-				require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+				require.NoError(m.t, b.Pairing.RemovePeer(m.ctx, "a"))
 				m.restoreWithoutPeer(a, r.backups[a], "b")
 				for departureCount := 1; departureCount <= 2; departureCount++ {
 					_, renamed := m.listCopies()
-					moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{renamed[0].record.Name}, Peer: "c"})
+					moves, err := a.Commands.Prepare(m.ctx, PrepareRequest{Names: []string{renamed[0].record.Name}, Peer: "c"})
 					require.NoError(m.t, err)
-					_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+					_, err = a.Commands.Commit(m.ctx, []id.Move{moves[0].ID})
 					require.NoError(m.t, err)
 					m.waitUntilSettled()
 					r.restartClusters(restoredNames)
-					require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+					require.NoError(m.t, a.Pairing.RemovePeer(m.ctx, "b"))
 					m.waitUntilSettled()
 
 					_, renamed = m.listCopies()
@@ -338,9 +338,9 @@ func TestRepeatedRestoreDoesNotReviveAnArrivalThatLeftUnderAnotherName(t *testin
 		arrival.moveAndSettle(b, "a")
 		a.crashAndRestore(backup)
 		m.waitUntilSettled()
-		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{arrival.getOnlyCopy().record.Name}, Peer: "b"})
+		moves, err := a.Commands.Prepare(m.ctx, PrepareRequest{Names: []string{arrival.getOnlyCopy().record.Name}, Peer: "b"})
 		require.NoError(m.t, err)
-		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		_, err = a.Commands.Commit(m.ctx, []id.Move{moves[0].ID})
 		require.NoError(m.t, err)
 		m.waitUntilSettled()
 		a.crashAndRestore(backup)

@@ -218,7 +218,7 @@ func (r *scenarioRun) runUntilLoss() {
 func (r *scenarioRun) abortSuspendedMove() {
 	conflicting := r.createVolume(r.getCluster('b'))
 	r.gate.open()
-	require.NoError(r.t, r.owner.Abort(r.ctx, volumeName))
+	require.NoError(r.t, r.owner.Commands.Abort(r.ctx, volumeName))
 	r.waitUntilSettled()
 	conflicting.purgeVolume(r.getCluster('b'))
 	r.writeAndSnapshot(r.owner)
@@ -280,7 +280,7 @@ func (r *scenarioRun) restartClusters(restoredNames string) {
 		c.startNodes()
 	}
 	if r.sequel.name == "nothing" && !r.phase.next.isSealed && !r.phase.isImported && !r.isRestored(r.owner) {
-		require.NoError(r.t, r.owner.Abort(r.ctx, volumeName)) // The interrupted command would leave it warming for abandonTimeout.
+		require.NoError(r.t, r.owner.Commands.Abort(r.ctx, volumeName)) // The interrupted command would leave it warming for abandonTimeout.
 	}
 }
 

@@ -204,7 +204,7 @@ func TestRestoreKeepsACopyWhoseHydratingOwnerIsUnpaired(t *testing.T) {
 		b.crashNodes()
 		c.crashNodes()
 		a.crashAndRestore(r.backups[a])
-		require.NoError(r.t, a.RemovePeer(r.ctx, "b"))
+		require.NoError(r.t, a.Pairing.RemovePeer(r.ctx, "b"))
 		b.startNodes()
 		c.startNodes() // It forwards the claim of b.
 		r.waitUntil("cluster a is confirmed", func() bool {

@@ -26,8 +26,8 @@ type Status struct {
 	Report
 }
 
-// reporter describes the progress of moves.
-type reporter struct {
+// Reporter describes the progress of moves.
+type Reporter struct {
 	*core
 }
 
@@ -52,7 +52,7 @@ func (s Status) EstimateCompletion() (fraction float64, remaining time.Duration)
 }
 
 // GetStatuses adds the reports to moves. A destination that does not answer shows as Progress.Failure.
-func (s *reporter) GetStatuses(ctx context.Context, moves []registry.Move) []Status {
+func (s *Reporter) GetStatuses(ctx context.Context, moves []registry.Move) []Status {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	statuses := make([]Status, len(moves))
@@ -70,7 +70,7 @@ func (s *reporter) GetStatuses(ctx context.Context, moves []registry.Move) []Sta
 	return statuses
 }
 
-func (s *reporter) getReport(ctx context.Context, move registry.Move) (report Report, err error) {
+func (s *Reporter) getReport(ctx context.Context, move registry.Move) (report Report, err error) {
 	if move.Direction == registry.Outgoing {
 		return callPeer[Report](ctx, s.core, move.Peer, reportMethod, move.ID)
 	}
@@ -86,7 +86,7 @@ func (s *reporter) getReport(ctx context.Context, move registry.Move) (report Re
 	return report, err
 }
 
-func (s *reporter) handleReport(ctx context.Context, peer string, moveID id.Move) (Report, error) {
+func (s *Reporter) handleReport(ctx context.Context, peer string, moveID id.Move) (Report, error) {
 	move, err := s.getPeerMove(ctx, peer, moveID, registry.Incoming)
 	if err != nil {
 		return Report{}, err

@@ -10,11 +10,11 @@ import (
 
 func TestWarmingMoveOfASupersededVolumeIsNotCutOver(t *testing.T) {
 	runWithPair(t, false, func(model *volumeModel, a, b *testCluster) {
-		moves, err := a.Prepare(model.ctx, PrepareRequest{Names: []string{volumeName}, Peer: b.name})
+		moves, err := a.Commands.Prepare(model.ctx, PrepareRequest{Names: []string{volumeName}, Peer: b.name})
 		require.NoError(model.t, err)
 		_, err = a.Volumes.Supersede(model.ctx, moves[0].Volume, volumeName)
 		require.NoError(model.t, err)
-		_, err = a.Commit(model.ctx, []id.Move{moves[0].ID})
+		_, err = a.Commands.Commit(model.ctx, []id.Move{moves[0].ID})
 		require.ErrorContains(model.t, err, "its standby was promoted")
 	})
 }

@@ -75,7 +75,7 @@ func TestSwitchOverNeedsNoSourceAfterwards(t *testing.T) {
 		m.writeRandomBytes(a, 4*mebibyte)
 		m.createStandby(a, b)
 		b.availableBytes = mebibyte / 2
-		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: b.name})
+		moves, err := a.Commands.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: b.name})
 		require.NoError(m.t, err)
 		m.gate.closeAt(transition{registry.Outgoing, registry.Leaving, false})
 		var content []byte
@@ -85,7 +85,7 @@ func TestSwitchOverNeedsNoSourceAfterwards(t *testing.T) {
 			content = m.writeRandomBytes(a, 4*mebibyte)
 			m.writeBlock(a)
 		}()
-		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		_, err = a.Commands.Commit(m.ctx, []id.Move{moves[0].ID})
 		require.NoError(m.t, err)
 		a.crashNodes()
 		m.clusters = m.clusters[1:]
@@ -189,12 +189,12 @@ func TestProtectedVolumeMovesOnlyToItsStandby(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 		c := m.startCluster(&testCluster{name: "c"})
 		m.pairClusters(a, c)
-		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: c.name})
+		moves, err := a.Commands.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: c.name})
 		require.NoError(m.t, err)
 		m.createStandby(a, b)
-		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		_, err = a.Commands.Commit(m.ctx, []id.Move{moves[0].ID})
 		require.ErrorContains(m.t, err, "varve standby delete db")
-		require.NoError(m.t, a.Abort(m.ctx, volumeName))
+		require.NoError(m.t, a.Commands.Abort(m.ctx, volumeName))
 		require.ErrorContains(m.t, moveVolume(m.ctx, a.Service, c.name), "varve standby delete db")
 		require.NoError(m.t, a.Standbys.StopFeed(m.ctx, volumeName))
 		m.moveAndSettle(a, c.name)

@@ -15,7 +15,7 @@ func TestMoveNeedsClusterVersion3OnBothSides(t *testing.T) {
 		current, older := f.startCluster(&testCluster{name: "current"}), f.startCluster(&testCluster{name: "older", clusterVersion: version.Cluster2})
 		f.pairClusters(current, older)
 		for source, destination := range map[*testCluster]*testCluster{current: older, older: current} {
-			require.NoError(t, source.CheckPeer(f.ctx, destination.name))
+			require.NoError(t, source.Pairing.CheckPeer(f.ctx, destination.name))
 			f.createVolume(source)
 			err := moveVolume(f.ctx, source.Service, destination.name)
 			require.ErrorIs(t, err, ErrRefused)

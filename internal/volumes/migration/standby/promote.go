@@ -18,8 +18,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/rpc/transport"
-	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -36,24 +34,6 @@ const (
 	promotionsPerBatch = 256
 	completionDelay    = 5 * time.Second
 )
-
-// The standby's cluster calls these methods of the source during a promotion.
-var (
-	probeMethod   = transport.Method{Code: 0x0879, Name: "standby.probe"}
-	catchUpMethod = transport.Method{Code: 0x087a, Name: "standby.catch-up"}
-)
-
-func (s *Service) registerPromotionHandlers() {
-	link.Handle(s.Link, advanceMethod, s.handleAdvance)
-	link.Handle(s.Link, probeMethod, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
-	link.Handle(s.Link, catchUpMethod, func(ctx context.Context, peer string, request feedRequest) (struct{}, error) {
-		_, err := s.getGrant(ctx, peer, request)
-		if err == nil {
-			s.CatchUp(ctx, request.Name)
-		}
-		return struct{}{}, err
-	})
-}
 
 // promotion is set in the transaction that creates the volume of a standby.
 type promotion struct {
@@ -334,75 +314,4 @@ func (s *Service) completePromotions(ctx context.Context, members []*member) err
 		}
 		return s.Volumes.CompletePromotion(ctx, volumeID, backupTimes.Latest)
 	})
-}
-
-// settlePromotion completes an interrupted promotion, and repeats the fence of the source until that answers. It deletes the standby once its minimum retention has
-// passed too. Until then, the standby lets an interrupted promotion continue, and keeps its guards.
-func (f *follower) settlePromotion(ctx context.Context, current catalog.Record[progress]) error {
-	next := current.Value
-	if next.Promotion.IsSettled {
-		horizon, _, err := f.Volumes.GetHorizon(ctx, next.MinRetention)
-		if err != nil || next.Promotion.CreatedAt >= horizon {
-			return err
-		}
-		return f.Delete(ctx, f.standby.Name, requireFeed(f.Records.standbys, f.standby))
-	}
-	if err := f.completeInterruptedPromotion(ctx, next); err != nil {
-		return err
-	}
-	_, err := callPeer[clock.Timestamp](ctx, f.Service, f.standby.Peer, fenceTimeout, supersedeMethod, f.standby.newRequest())
-	if err == nil || errors.Is(err, errStopped) {
-		_, err = callPeer[struct{}](ctx, f.Service, f.standby.Peer, peerTimeout, endMethod, f.standby.newRequest())
-	}
-	if err != nil && !errors.Is(err, errStopped) {
-		return fmt.Errorf("the source's volume is not known to be fenced: %w", err)
-	}
-	next.Promotion.IsSettled, next.Failure = true, failure{}
-	_, err = f.Catalog.Transact(ctx, f.Records.replaceProgress(current, next))
-	return err
-}
-
-// completeInterruptedPromotion returns once the volume is attachable. It leaves that to the command for completionDelay.
-func (f *follower) completeInterruptedPromotion(ctx context.Context, current progress) error {
-	for start := time.Now(); ; {
-		record, err := f.Catalog.GetVolume(ctx, current.Promotion.Volume)
-		switch {
-		case err != nil || record.Leaving != catalog.UnrecordedPromotion:
-			return ignoreNotFound(err)
-		case time.Since(start) >= completionDelay:
-			return f.completePromotions(ctx, []*member{{standby: f.standby, progress: current}})
-		}
-		if err := retry.Sleep(ctx, time.Second); err != nil {
-			return err
-		}
-	}
-}
-
-// handleSupersede returns an instant after which the volume has no write under its name.
-func (s *Service) handleSupersede(ctx context.Context, peer string, request feedRequest) (clock.Timestamp, error) {
-	restoreErr := s.checkRestoreConfirmed(ctx)
-	grant, err := s.getGrant(ctx, peer, request)
-	if err == nil {
-		err = s.translateMissingVolume(grant, s.supersedeVolume(ctx, grant))
-	}
-	if !errors.Is(err, errStopped) {
-		return s.Clock.ReadInterval().Latest, err
-	}
-	// That error ends the calls, but a restore may yet recover the grant or its volume. An earlier fence holds without them.
-	ended, getErr := s.Records.events.Get(ctx, getSupersessionID(request.Lineage).String())
-	if ended.Value.Feed.ID == request.ID && ended.Value.Feed.Peer == peer {
-		err = nil
-	}
-	return s.Clock.ReadInterval().Latest, cmp.Or(restoreErr, ignoreNotFound(getErr), err)
-}
-
-// supersedeVolume fences the volume of grant in favor of grant.Peer, and returns once that is in the handover records.
-func (s *Service) supersedeVolume(ctx context.Context, grant feed) error {
-	ended := event{ID: getSupersessionID(grant.Lineage), Kind: volumeSuperseded, Feed: grant}
-	newName, err := s.Volumes.Supersede(ctx, grant.Volume, grant.Name, s.Records.putEvent(ended))
-	if err != nil {
-		return err
-	}
-	s.Logger.Warn("a peer has taken over a volume, which is fenced, renamed and on hold", "volume", grant.Name, "name", newName, "peer", grant.Peer)
-	return s.saveEvent(ctx, ended.ID)
 }
