@@ -115,31 +115,12 @@ func (c *coordinator) runCycleIfDue(ctx context.Context) error {
 	c.waitStartTime = time.Time{}
 	if next != nil && c.cycleLock.TryAcquire(1) {
 		defer c.cycleLock.Release(1)
-		if next.isUrgent {
-			var raises sync.WaitGroup
-			raisesCtx, stopRaises := context.WithCancel(ctx)
-			raises.Go(func() {
-				c.raiseGenerations(raisesCtx, max(minGenerationInterval, c.schedule.lastDuration/generationsPerCycle))
-			})
-			defer raises.Wait()
-			defer stopRaises()
-		}
 		_, err = c.runCycle(ctx, next)
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return err
-}
-
-// raiseGenerations shortens the generations while cycles follow each other closely. A GC hold keeps all garbage from its generation on,
-// so one that is a few seconds behind would otherwise make the next cycle keep all that was written since this one began.
-func (c *coordinator) raiseGenerations(ctx context.Context, interval time.Duration) {
-	for retry.Sleep(ctx, interval) == nil {
-		if _, err := c.config.Catalog.RaiseGeneration(ctx); err != nil && ctx.Err() == nil {
-			c.config.Logger.Warn("cannot raise the GC generation", "error", err)
-		}
-	}
 }
 
 // planAutomaticCycle returns the cycle to resume or to start, or nil.

@@ -35,10 +35,6 @@ const (
 	requestedFloorDelay    = 200 * time.Millisecond
 	urgentFloorDelay       = 2 * time.Second
 	maxAutomaticFloorDelay = 30 * time.Second
-
-	// An urgent cycle raises the generation about generationsPerCycle times.
-	generationsPerCycle   = 16
-	minGenerationInterval = 3 * time.Second
 )
 
 // MaxIdleInterval is the age of the last cycle at which one runs although nothing has changed, so that a greater age shows a fault.
@@ -51,7 +47,6 @@ type schedule struct {
 	bytesPerSecond float64
 	// isFillingFast and isUrgent are the results of the last check.
 	isFillingFast, isUrgent bool
-	lastDuration            time.Duration
 	// nextRootsTime limits how often the roots are listed.
 	nextRootsTime time.Time
 }
@@ -110,7 +105,6 @@ func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
 	horizon := max(urgencyFactor*(last.Duration+maxCheckInterval), min(elapsed, interval))
 	fillSeconds := c.schedule.projectFillSeconds(level, now)
 	c.schedule.isFillingFast, c.schedule.isUrgent = fillSeconds < c.config.Interval.Seconds(), fillSeconds < horizon.Seconds()
-	c.schedule.lastDuration = last.Duration
 	isNearlyFull := c.config.Store.GetUsage().NearlyFull // Placement fills all nodes evenly.
 	if isNearlyFull {
 		interval /= checksPerInterval
