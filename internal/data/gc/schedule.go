@@ -29,6 +29,8 @@ const (
 	// Each deleted copy then costs about 25 scanned ones at any size.
 	minCostlyDuration = time.Minute
 	minGarbageShare   = 0.04
+	// maxCrashWait bounds the wait for the check of repair after a power loss.
+	maxCrashWait = 15 * time.Minute
 
 	// The floor delay lets publishers finish what they put under the previous
 	// generation. A publisher that is slower puts its blocks again.
@@ -47,6 +49,8 @@ type schedule struct {
 	bytesPerSecond float64
 	// isFillingFast and isUrgent are the results of the last check.
 	isFillingFast, isUrgent bool
+	// crashWaitTime is the first of the consecutive checks that have found unchecked crashes, or zero.
+	crashWaitTime time.Time
 	// nextRootsTime limits how often the roots are listed.
 	nextRootsTime time.Time
 }
@@ -93,6 +97,17 @@ func (c *coordinator) getFloorDelay() time.Duration {
 	return min(c.config.Interval/2, maxAutomaticFloorDelay)
 }
 
+func (c *coordinator) awaitsCrashCheck(now time.Time) bool {
+	if c.config.HasUncheckedCrashes == nil || !c.config.HasUncheckedCrashes() {
+		c.schedule.crashWaitTime = time.Time{}
+		return false
+	}
+	if c.schedule.crashWaitTime.IsZero() {
+		c.schedule.crashWaitTime = now
+	}
+	return now.Sub(c.schedule.crashWaitTime) < maxCrashWait
+}
+
 // isCycleDue reports whether a cycle could find garbage, and either the pool is about to fill or that garbage is worth the cycle.
 func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
 	last, err := GetLastReport(ctx, c.config.Catalog)
@@ -110,6 +125,9 @@ func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
 		interval /= checksPerInterval
 	}
 	if elapsed < min(interval, fastCheckInterval) || !c.schedule.isUrgent && (elapsed < interval || now.Before(c.schedule.nextRootsTime)) {
+		return false, nil
+	}
+	if !c.schedule.isUrgent && !isNearlyFull && c.awaitsCrashCheck(now) {
 		return false, nil
 	}
 	awaitsGarbage := last.Duration >= minCostlyDuration && last.Overhead > 0 && level.IsKnown && !c.schedule.isUrgent && !isNearlyFull

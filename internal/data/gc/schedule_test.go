@@ -15,13 +15,15 @@ import (
 // scheduleFixture has a pool of 1,000 GB whose last cycle took a given time and has just ended.
 type scheduleFixture struct {
 	*fixture
-	storedBytes atomic.Int64
+	storedBytes         atomic.Int64
+	hasUncheckedCrashes atomic.Bool
 }
 
 func newScheduleFixture(t *testing.T, duration time.Duration) *scheduleFixture {
 	f := &scheduleFixture{}
 	f.storedBytes.Store(100e9)
 	f.fixture = newFixture(t, func(config *Config) {
+		config.HasUncheckedCrashes = f.hasUncheckedCrashes.Load
 		config.Interval, config.GetLevel = DefaultInterval, func() space.Level {
 			return space.Level{IsKnown: true, CapacityBytes: 1000e9, FreeBytes: 1000e9 - f.storedBytes.Load()}
 		}
@@ -55,6 +57,17 @@ func TestCostlyCycleWaitsForGarbage(t *testing.T) {
 		time.Sleep(2 * DefaultInterval)
 		require.False(t, f.hasCycleStarted())
 		f.storedBytes.Store(105e9)
+		time.Sleep(2 * time.Minute)
+		require.True(t, f.hasCycleStarted())
+	})
+}
+
+func TestCycleWaitsForTheCheckOfCrashesForABoundedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScheduleFixture(t, time.Second)
+		f.hasUncheckedCrashes.Store(true)
+		time.Sleep(DefaultInterval + maxCrashWait - time.Minute)
+		require.False(t, f.hasCycleStarted())
 		time.Sleep(2 * time.Minute)
 		require.True(t, f.hasCycleStarted())
 	})
