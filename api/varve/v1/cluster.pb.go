@@ -536,8 +536,10 @@ type NodeStatus struct {
 	// Open data connections to and from other nodes.
 	ConnectionCount      uint64                 `protobuf:"varint,12,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	CredentialExpiryTime *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=credential_expiry_time,json=credentialExpiryTime,proto3" json:"credential_expiry_time,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The data directory, then the extra disks.
+	Disks         []*DiskStatus `protobuf:"bytes,40,rep,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -682,6 +684,101 @@ func (x *NodeStatus) GetCredentialExpiryTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *NodeStatus) GetDisks() []*DiskStatus {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+type DiskStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// One of "up", "draining" and "failed".
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The cause of the state "failed".
+	Failure string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The pack files on the disk, and its share of its file system. Both are zero while it is unreadable.
+	PhysicalBytes uint64 `protobuf:"varint,4,opt,name=physical_bytes,json=physicalBytes,proto3" json:"physical_bytes,omitempty"`
+	CapacityBytes uint64 `protobuf:"varint,5,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// Corrupt copies found since the node started.
+	CorruptCopyCount uint64 `protobuf:"varint,6,opt,name=corrupt_copy_count,json=corruptCopyCount,proto3" json:"corrupt_copy_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DiskStatus) Reset() {
+	*x = DiskStatus{}
+	mi := &file_varve_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskStatus) ProtoMessage() {}
+
+func (x *DiskStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
+func (*DiskStatus) Descriptor() ([]byte, []int) {
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DiskStatus) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *DiskStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *DiskStatus) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *DiskStatus) GetPhysicalBytes() uint64 {
+	if x != nil {
+		return x.PhysicalBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetCorruptCopyCount() uint64 {
+	if x != nil {
+		return x.CorruptCopyCount
+	}
+	return 0
+}
+
 // RecoveryWait is a recovery that continues once the named nodes return or are declared destroyed.
 type RecoveryWait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -696,7 +793,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[5]
+	mi := &file_varve_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +805,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[5]
+	mi := &file_varve_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +818,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryWait) GetSubject() string {
@@ -753,7 +850,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[6]
+	mi := &file_varve_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +862,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[6]
+	mi := &file_varve_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +875,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type CollectGarbageResponse struct {
@@ -794,7 +891,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[7]
+	mi := &file_varve_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +903,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[7]
+	mi := &file_varve_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +916,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectGarbageResponse) GetGeneration() uint64 {
@@ -858,7 +955,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[8]
+	mi := &file_varve_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +967,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[8]
+	mi := &file_varve_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +980,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 type ScrubResponse struct {
@@ -908,7 +1005,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[9]
+	mi := &file_varve_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1017,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[9]
+	mi := &file_varve_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1030,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScrubResponse) GetCheckedBlockCount() uint64 {
@@ -1003,7 +1100,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[10]
+	mi := &file_varve_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1112,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[10]
+	mi := &file_varve_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1125,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -1039,6 +1136,120 @@ func (x *RemoveNodeRequest) GetNode() string {
 }
 
 func (x *RemoveNodeRequest) GetDestroyed() bool {
+	if x != nil {
+		return x.Destroyed
+	}
+	return false
+}
+
+type AddDiskRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// An absolute path on that node.
+	Directory     string `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddDiskRequest) Reset() {
+	*x = AddDiskRequest{}
+	mi := &file_varve_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddDiskRequest) ProtoMessage() {}
+
+func (x *AddDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddDiskRequest.ProtoReflect.Descriptor instead.
+func (*AddDiskRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AddDiskRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *AddDiskRequest) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+type RemoveDiskRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Node      string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Directory string                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Gives up the copies if the disk is unreadable.
+	Destroyed     bool `protobuf:"varint,3,opt,name=destroyed,proto3" json:"destroyed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveDiskRequest) Reset() {
+	*x = RemoveDiskRequest{}
+	mi := &file_varve_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveDiskRequest) ProtoMessage() {}
+
+func (x *RemoveDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveDiskRequest.ProtoReflect.Descriptor instead.
+func (*RemoveDiskRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RemoveDiskRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RemoveDiskRequest) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *RemoveDiskRequest) GetDestroyed() bool {
 	if x != nil {
 		return x.Destroyed
 	}
@@ -1056,7 +1267,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[11]
+	mi := &file_varve_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1279,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[11]
+	mi := &file_varve_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1292,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetMaintenanceRequest) GetNodes() []string {
@@ -1108,7 +1319,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[12]
+	mi := &file_varve_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1331,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[12]
+	mi := &file_varve_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1344,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetMaintenanceResponse) GetNodes() []string {
@@ -1161,7 +1372,7 @@ type CheckStopRequest struct {
 
 func (x *CheckStopRequest) Reset() {
 	*x = CheckStopRequest{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[13]
+	mi := &file_varve_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1384,7 @@ func (x *CheckStopRequest) String() string {
 func (*CheckStopRequest) ProtoMessage() {}
 
 func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[13]
+	mi := &file_varve_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1397,7 @@ func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckStopRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckStopRequest) GetNodes() []string {
@@ -1218,7 +1429,7 @@ type CheckStopResponse struct {
 
 func (x *CheckStopResponse) Reset() {
 	*x = CheckStopResponse{}
-	mi := &file_varve_v1_cluster_proto_msgTypes[14]
+	mi := &file_varve_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1441,7 @@ func (x *CheckStopResponse) String() string {
 func (*CheckStopResponse) ProtoMessage() {}
 
 func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_cluster_proto_msgTypes[14]
+	mi := &file_varve_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1454,7 @@ func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckStopResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckStopResponse) GetOkToStop() bool {
@@ -1326,7 +1537,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x06locked\x182 \x01(\bR\x06locked\x12<\n" +
 	"\funlock_delay\x183 \x01(\v2\x19.google.protobuf.DurationR\vunlockDelay\x12;\n" +
 	"\vunlock_time\x184 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"unlockTime\"\xf6\x04\n" +
+	"unlockTime\"\xa2\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -1346,7 +1557,16 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"cpuSeconds\x12%\n" +
 	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes\x12)\n" +
 	"\x10connection_count\x18\f \x01(\x04R\x0fconnectionCount\x12P\n" +
-	"\x16credential_expiry_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x14credentialExpiryTime\"]\n" +
+	"\x16credential_expiry_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x14credentialExpiryTime\x12*\n" +
+	"\x05disks\x18( \x03(\v2\x14.varve.v1.DiskStatusR\x05disks\"\xd6\x01\n" +
+	"\n" +
+	"DiskStatus\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12%\n" +
+	"\x0ephysical_bytes\x18\x04 \x01(\x04R\rphysicalBytes\x12%\n" +
+	"\x0ecapacity_bytes\x18\x05 \x01(\x04R\rcapacityBytes\x12,\n" +
+	"\x12corrupt_copy_count\x18\x06 \x01(\x04R\x10corruptCopyCount\"]\n" +
 	"\fRecoveryWait\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +
@@ -1373,7 +1593,14 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x12remote_block_count\x18\b \x01(\x04R\x10remoteBlockCount\"E\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
-	"\tdestroyed\x18\x02 \x01(\bR\tdestroyed\"d\n" +
+	"\tdestroyed\x18\x02 \x01(\bR\tdestroyed\"B\n" +
+	"\x0eAddDiskRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
+	"\tdirectory\x18\x02 \x01(\tR\tdirectory\"c\n" +
+	"\x11RemoveDiskRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
+	"\tdirectory\x18\x02 \x01(\tR\tdirectory\x12\x1c\n" +
+	"\tdestroyed\x18\x03 \x01(\bR\tdestroyed\"d\n" +
 	"\x15SetMaintenanceRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\"e\n" +
@@ -1388,7 +1615,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"ok_to_stop\x18\x01 \x01(\bR\bokToStop\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
 	"\areasons\x18\x03 \x03(\tR\areasons\x122\n" +
-	"\x15attached_volume_count\x18\x04 \x01(\x04R\x13attachedVolumeCount2\xb7\x04\n" +
+	"\x15attached_volume_count\x18\x04 \x01(\x04R\x13attachedVolumeCount2\xb7\x05\n" +
 	"\x0eClusterService\x125\n" +
 	"\x04Ping\x12\x15.varve.v1.PingRequest\x1a\x16.varve.v1.PingResponse\x12@\n" +
 	"\tGetStatus\x12\x1a.varve.v1.GetStatusRequest\x1a\x17.varve.v1.ClusterStatus\x12S\n" +
@@ -1396,7 +1623,10 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x05Scrub\x12\x16.varve.v1.ScrubRequest\x1a\x17.varve.v1.ScrubResponse\x12?\n" +
 	"\rCreateCatalog\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\n" +
-	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x16.google.protobuf.Empty\x12S\n" +
+	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x16.google.protobuf.Empty\x12;\n" +
+	"\aAddDisk\x12\x18.varve.v1.AddDiskRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
+	"\n" +
+	"RemoveDisk\x12\x1b.varve.v1.RemoveDiskRequest\x1a\x16.google.protobuf.Empty\x12S\n" +
 	"\x0eSetMaintenance\x12\x1f.varve.v1.SetMaintenanceRequest\x1a .varve.v1.SetMaintenanceResponse\x12D\n" +
 	"\tCheckStop\x12\x1a.varve.v1.CheckStopRequest\x1a\x1b.varve.v1.CheckStopResponseB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
 
@@ -1412,60 +1642,68 @@ func file_varve_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_varve_v1_cluster_proto_rawDescData
 }
 
-var file_varve_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_varve_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_varve_v1_cluster_proto_goTypes = []any{
 	(*PingRequest)(nil),            // 0: varve.v1.PingRequest
 	(*PingResponse)(nil),           // 1: varve.v1.PingResponse
 	(*GetStatusRequest)(nil),       // 2: varve.v1.GetStatusRequest
 	(*ClusterStatus)(nil),          // 3: varve.v1.ClusterStatus
 	(*NodeStatus)(nil),             // 4: varve.v1.NodeStatus
-	(*RecoveryWait)(nil),           // 5: varve.v1.RecoveryWait
-	(*CollectGarbageRequest)(nil),  // 6: varve.v1.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 7: varve.v1.CollectGarbageResponse
-	(*ScrubRequest)(nil),           // 8: varve.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 9: varve.v1.ScrubResponse
-	(*RemoveNodeRequest)(nil),      // 10: varve.v1.RemoveNodeRequest
-	(*SetMaintenanceRequest)(nil),  // 11: varve.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil), // 12: varve.v1.SetMaintenanceResponse
-	(*CheckStopRequest)(nil),       // 13: varve.v1.CheckStopRequest
-	(*CheckStopResponse)(nil),      // 14: varve.v1.CheckStopResponse
-	(*timestamppb.Timestamp)(nil),  // 15: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 16: google.protobuf.Duration
-	(*emptypb.Empty)(nil),          // 17: google.protobuf.Empty
+	(*DiskStatus)(nil),             // 5: varve.v1.DiskStatus
+	(*RecoveryWait)(nil),           // 6: varve.v1.RecoveryWait
+	(*CollectGarbageRequest)(nil),  // 7: varve.v1.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 8: varve.v1.CollectGarbageResponse
+	(*ScrubRequest)(nil),           // 9: varve.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 10: varve.v1.ScrubResponse
+	(*RemoveNodeRequest)(nil),      // 11: varve.v1.RemoveNodeRequest
+	(*AddDiskRequest)(nil),         // 12: varve.v1.AddDiskRequest
+	(*RemoveDiskRequest)(nil),      // 13: varve.v1.RemoveDiskRequest
+	(*SetMaintenanceRequest)(nil),  // 14: varve.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil), // 15: varve.v1.SetMaintenanceResponse
+	(*CheckStopRequest)(nil),       // 16: varve.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),      // 17: varve.v1.CheckStopResponse
+	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
+	(*emptypb.Empty)(nil),          // 20: google.protobuf.Empty
 }
 var file_varve_v1_cluster_proto_depIdxs = []int32{
-	15, // 0: varve.v1.PingResponse.time:type_name -> google.protobuf.Timestamp
+	18, // 0: varve.v1.PingResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 1: varve.v1.ClusterStatus.nodes:type_name -> varve.v1.NodeStatus
 	4,  // 2: varve.v1.ClusterStatus.client_nodes:type_name -> varve.v1.NodeStatus
-	5,  // 3: varve.v1.ClusterStatus.waiting_recoveries:type_name -> varve.v1.RecoveryWait
-	15, // 4: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
-	16, // 5: varve.v1.ClusterStatus.unlock_delay:type_name -> google.protobuf.Duration
-	15, // 6: varve.v1.ClusterStatus.unlock_time:type_name -> google.protobuf.Timestamp
-	15, // 7: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
-	15, // 8: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
-	16, // 9: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
-	15, // 10: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
-	0,  // 11: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
-	2,  // 12: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
-	6,  // 13: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
-	8,  // 14: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
-	17, // 15: varve.v1.ClusterService.CreateCatalog:input_type -> google.protobuf.Empty
-	10, // 16: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	11, // 17: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
-	13, // 18: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
-	1,  // 19: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
-	3,  // 20: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
-	7,  // 21: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
-	9,  // 22: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
-	17, // 23: varve.v1.ClusterService.CreateCatalog:output_type -> google.protobuf.Empty
-	17, // 24: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
-	12, // 25: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
-	14, // 26: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 3: varve.v1.ClusterStatus.waiting_recoveries:type_name -> varve.v1.RecoveryWait
+	18, // 4: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
+	19, // 5: varve.v1.ClusterStatus.unlock_delay:type_name -> google.protobuf.Duration
+	18, // 6: varve.v1.ClusterStatus.unlock_time:type_name -> google.protobuf.Timestamp
+	18, // 7: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
+	18, // 8: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
+	5,  // 9: varve.v1.NodeStatus.disks:type_name -> varve.v1.DiskStatus
+	19, // 10: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
+	18, // 11: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
+	0,  // 12: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
+	2,  // 13: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
+	7,  // 14: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
+	9,  // 15: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
+	20, // 16: varve.v1.ClusterService.CreateCatalog:input_type -> google.protobuf.Empty
+	11, // 17: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	12, // 18: varve.v1.ClusterService.AddDisk:input_type -> varve.v1.AddDiskRequest
+	13, // 19: varve.v1.ClusterService.RemoveDisk:input_type -> varve.v1.RemoveDiskRequest
+	14, // 20: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
+	16, // 21: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
+	1,  // 22: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
+	3,  // 23: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
+	8,  // 24: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
+	10, // 25: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
+	20, // 26: varve.v1.ClusterService.CreateCatalog:output_type -> google.protobuf.Empty
+	20, // 27: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
+	20, // 28: varve.v1.ClusterService.AddDisk:output_type -> google.protobuf.Empty
+	20, // 29: varve.v1.ClusterService.RemoveDisk:output_type -> google.protobuf.Empty
+	15, // 30: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
+	17, // 31: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_cluster_proto_init() }
@@ -1479,7 +1717,7 @@ func file_varve_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_cluster_proto_rawDesc), len(file_varve_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,8 @@ const (
 	ClusterService_Scrub_FullMethodName          = "/varve.v1.ClusterService/Scrub"
 	ClusterService_CreateCatalog_FullMethodName  = "/varve.v1.ClusterService/CreateCatalog"
 	ClusterService_RemoveNode_FullMethodName     = "/varve.v1.ClusterService/RemoveNode"
+	ClusterService_AddDisk_FullMethodName        = "/varve.v1.ClusterService/AddDisk"
+	ClusterService_RemoveDisk_FullMethodName     = "/varve.v1.ClusterService/RemoveDisk"
 	ClusterService_SetMaintenance_FullMethodName = "/varve.v1.ClusterService/SetMaintenance"
 	ClusterService_CheckStop_FullMethodName      = "/varve.v1.ClusterService/CheckStop"
 )
@@ -49,6 +51,10 @@ type ClusterServiceClient interface {
 	CreateCatalog(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// RemoveNode drains a node and removes it, or declares its disk destroyed.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// AddDisk gives the block pool of a running node an empty directory on a further disk.
+	AddDisk(ctx context.Context, in *AddDiskRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// RemoveDisk moves the copies on an extra disk to the node's other disks, and stops using it.
+	RemoveDisk(ctx context.Context, in *RemoveDiskRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SetMaintenance postpones the replacement of nodes that are down, while no block is at risk.
 	SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*SetMaintenanceResponse, error)
 	// CheckStop asks every node whether the given ones can be stopped together now. It reserves nothing, and needs no catalog quorum.
@@ -123,6 +129,26 @@ func (c *clusterServiceClient) RemoveNode(ctx context.Context, in *RemoveNodeReq
 	return out, nil
 }
 
+func (c *clusterServiceClient) AddDisk(ctx context.Context, in *AddDiskRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, ClusterService_AddDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) RemoveDisk(ctx context.Context, in *RemoveDiskRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, ClusterService_RemoveDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*SetMaintenanceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetMaintenanceResponse)
@@ -162,6 +188,10 @@ type ClusterServiceServer interface {
 	CreateCatalog(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// RemoveNode drains a node and removes it, or declares its disk destroyed.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*emptypb.Empty, error)
+	// AddDisk gives the block pool of a running node an empty directory on a further disk.
+	AddDisk(context.Context, *AddDiskRequest) (*emptypb.Empty, error)
+	// RemoveDisk moves the copies on an extra disk to the node's other disks, and stops using it.
+	RemoveDisk(context.Context, *RemoveDiskRequest) (*emptypb.Empty, error)
 	// SetMaintenance postpones the replacement of nodes that are down, while no block is at risk.
 	SetMaintenance(context.Context, *SetMaintenanceRequest) (*SetMaintenanceResponse, error)
 	// CheckStop asks every node whether the given ones can be stopped together now. It reserves nothing, and needs no catalog quorum.
@@ -193,6 +223,12 @@ func (UnimplementedClusterServiceServer) CreateCatalog(context.Context, *emptypb
 }
 func (UnimplementedClusterServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedClusterServiceServer) AddDisk(context.Context, *AddDiskRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddDisk not implemented")
+}
+func (UnimplementedClusterServiceServer) RemoveDisk(context.Context, *RemoveDiskRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveDisk not implemented")
 }
 func (UnimplementedClusterServiceServer) SetMaintenance(context.Context, *SetMaintenanceRequest) (*SetMaintenanceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetMaintenance not implemented")
@@ -329,6 +365,42 @@ func _ClusterService_RemoveNode_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_AddDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).AddDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_AddDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).AddDisk(ctx, req.(*AddDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_RemoveDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).RemoveDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_RemoveDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).RemoveDisk(ctx, req.(*RemoveDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_SetMaintenance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetMaintenanceRequest)
 	if err := dec(in); err != nil {
@@ -395,6 +467,14 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveNode",
 			Handler:    _ClusterService_RemoveNode_Handler,
+		},
+		{
+			MethodName: "AddDisk",
+			Handler:    _ClusterService_AddDisk_Handler,
+		},
+		{
+			MethodName: "RemoveDisk",
+			Handler:    _ClusterService_RemoveDisk_Handler,
 		},
 		{
 			MethodName: "SetMaintenance",

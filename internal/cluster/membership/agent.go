@@ -90,6 +90,8 @@ type Agent struct {
 	heartbeatCount atomic.Int64
 	// ownLiveness is the newest liveness record of this node in the catalog.
 	ownLiveness atomic.Pointer[nodeRecord]
+	// changedCapacityBytes replaces that of config.Self unless it is zero.
+	changedCapacityBytes atomic.Uint64
 }
 
 // cacheFile lets a restarted node name its peers before the catalog is available.

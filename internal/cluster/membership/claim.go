@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,7 @@ func (a *Agent) writeRegistration(tx *catalog.Transaction, record nodeRecord) er
 	self := a.config.Self
 	wasRemoved := !self.IsClientOnly && (record.State == Destroyed || record.Boot == 0 && a.hasJoinedBefore) // A drain deletes the record.
 	record.Boot, record.Directory, record.Address = self.Boot, self.Directory, self.Address
-	record.Zone, record.CapacityBytes, record.StoreFailed = self.Zone, self.CapacityBytes, false
+	record.Zone, record.CapacityBytes, record.StoreFailed = self.Zone, cmp.Or(a.changedCapacityBytes.Load(), self.CapacityBytes), false
 	if record.State == Destroyed || record.IsClientOnly {
 		record.State = Active
 	}

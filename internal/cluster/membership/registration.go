@@ -80,6 +80,16 @@ func (a *Agent) ReportStoreAvailability(ctx context.Context, getAvailability fun
 	return nil
 }
 
+// SetCapacity records the capacity of this node after a change of its disks.
+func (a *Agent) SetCapacity(ctx context.Context, capacityBytes uint64) error {
+	a.changedCapacityBytes.Store(capacityBytes)
+	return a.updateNode(ctx, a.config.Self.Name, func(record *nodeRecord) {
+		if record.Boot == a.config.Self.Boot {
+			record.CapacityBytes = capacityBytes
+		}
+	})
+}
+
 func (a *Agent) requireOwnRecord(tx *catalog.Transaction) error {
 	record, exists, err := a.records.Read(tx, nodeKeyPrefix+string(a.config.Self.Name))
 	if err != nil {

@@ -39,6 +39,8 @@ var policy = map[string]methodRule{
 	varvev1.ClusterService_Scrub_FullMethodName:          {roles: operators, isAudited: true},
 	varvev1.ClusterService_SetMaintenance_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.ClusterService_RemoveNode_FullMethodName:     {roles: administrators, isAudited: true, worksWhileStarting: true},
+	varvev1.ClusterService_AddDisk_FullMethodName:        {roles: administrators, isAudited: true},
+	varvev1.ClusterService_RemoveDisk_FullMethodName:     {roles: administrators, isAudited: true},
 	varvev1.ClusterService_CreateCatalog_FullMethodName:  {roles: administrators, isAudited: true, worksWhileStarting: true},
 
 	varvev1.VolumeService_GetVolume_FullMethodName:      {roles: observers},

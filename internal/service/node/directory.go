@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -24,14 +25,24 @@ const membershipDirectoryName = "membership"
 
 // directorySet is the data directory and the usable extra disks of a process. They all belong to one catalog.
 type directorySet struct {
-	logger     *slog.Logger
-	data       *ownedDirectory
-	extraDisks []*ownedDirectory
-	// failures describes the extra disks that the process runs without.
-	failures []string
+	logger *slog.Logger
+	data   *ownedDirectory
+	// failures has the extra disks that the process runs without.
+	failures atomic.Pointer[[]diskFailure]
 
-	mutex     sync.Mutex
-	catalogID id.Catalog
+	// mutex guards the fields below once the process has started.
+	mutex      sync.Mutex
+	extraDisks []*ownedDirectory
+	catalogID  id.Catalog
+}
+
+type diskFailure struct{ path, cause string }
+
+func (s *directorySet) listFailures() []diskFailure {
+	if failures := s.failures.Load(); failures != nil {
+		return *failures
+	}
+	return nil
 }
 
 func (p *process) getDataPath(name string) string {
@@ -54,7 +65,12 @@ func (p *process) claimDirectories() (err error) {
 	}
 	p.self.Directory, set.catalogID = set.data.identity.Directory, cmp.Or(set.data.identity.Catalog, cachedCatalogID)
 	expected.IsExtraDisk = true
-	for _, path := range p.options.ExtraDisks {
+	paths, err := set.resolveExtraDisks(p.options.ExtraDisks)
+	if err != nil {
+		return err
+	}
+	p.addCleanup(set.unlockAddedDisks)
+	for _, path := range paths {
 		disk, err := p.claimDirectory(path, expected)
 		if err == nil {
 			err = set.addExtraDisk(disk)
@@ -78,8 +94,11 @@ func (p *process) claimDirectory(path string, expected directoryIdentity) (*owne
 	if err != nil {
 		return nil, err
 	}
-	p.addCleanup(lock.Close)
-	return verifyOwner(p.environment.FS, path, expected, p.logger)
+	unlock := sync.OnceValue(lock.Close)
+	p.addCleanup(unlock)
+	directory, err := verifyOwner(p.environment.FS, path, expected, p.logger)
+	directory.unlock = unlock
+	return directory, err
 }
 
 // lockDirectory creates path if necessary, and locks it until the result is closed.
@@ -118,7 +137,7 @@ func (s *directorySet) addExtraDisk(disk *ownedDirectory) error {
 
 func (s *directorySet) recordFailure(path string, err error) {
 	s.logger.Error("extra disk has failed; continuing without it", "directory", path, "error", err)
-	s.failures = append(s.failures, formatDiskFailure(path, err.Error()))
+	s.failures.Store(new(append(s.listFailures(), diskFailure{path, err.Error()})))
 }
 
 // saveIdentities excludes each extra disk that is left without an identity.

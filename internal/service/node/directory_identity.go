@@ -73,6 +73,8 @@ type ownedDirectory struct {
 	identity   directoryIdentity
 	// stored has the intact copies of the identity.
 	stored []directoryIdentity
+	// unlock is idempotent.
+	unlock func() error
 }
 
 // verifyOwner returns an error unless path is unused or belongs to expected. It writes nothing.

@@ -74,7 +74,7 @@ func TestExtraDiskIsUnusedWhileItIsUnmountedOrItsIdentityIsUnreadable(t *testing
 	for range 2 {
 		unmounted := requireClaim(t, environment, dataDirectory, extraDisk)
 		require.Empty(t, unmounted.extraDisks)
-		require.Contains(t, unmounted.failures[0], extraDisk+" is not mounted")
+		require.Contains(t, unmounted.listFailures()[0].cause, extraDisk+" is not mounted")
 		require.NoFileExists(t, filepath.Join(extraDisk, "identity"))
 	}
 	mountPoint = extraDisk

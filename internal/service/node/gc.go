@@ -19,7 +19,8 @@ func (p *process) openCollector() (err error) {
 		Store: p.blocks, Index: p.index, Pool: p.pool, Writer: p.pool, OpenReader: p.openImportReader, ApplyRetention: p.volumes.ApplyRetention,
 		PublishDirectWrites: p.volumes.AdvanceGCHolds, EraseCopies: p.eraseCopies,
 		FS: p.environment.FS, SpoolDirectory: p.getDataPath("gc-marks"), Interval: p.options.GCInterval,
-		GetLevel: p.spaceAccount.GetLevel, Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
+		HasUncheckedCrashes: func() bool { return p.repair.Load().HasUncheckedCrashes() },
+		GetLevel:            p.spaceAccount.GetLevel, Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
 	})
 	return err
 }
@@ -27,8 +28,8 @@ func (p *process) openCollector() (err error) {
 func (p *process) eraseCopies(ctx context.Context) error {
 	p.pool.ClearCache()
 	err := errors.Join(p.diskCache.Clear(), p.logServer.ErasePublished(ctx))
-	for _, failure := range p.directories.failures { // The block store does not know these disks, which may return with their packs.
-		err = errors.Join(err, errors.New(failure))
+	for _, failure := range p.directories.listFailures() { // The block store does not know these disks, which may return with their packs.
+		err = errors.Join(err, errors.New(formatDiskFailure(failure.path, failure.cause)))
 	}
 	if err != nil {
 		return err

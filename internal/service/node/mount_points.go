@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
 const mountPointsFileName = "mount-points"
@@ -32,7 +30,7 @@ func findMountPoint(path string) string {
 // excludeUnmountedDisks keeps blocks off the file system below a disk that is not mounted.
 // A replaced disk is empty too, but has its mount point.
 func (s *directorySet) excludeUnmountedDisks(findMountPoint func(path string) string) error {
-	file := catalog.CacheFile{FS: s.data.fileSystem, Path: filepath.Join(s.data.path, mountPointsFileName)}
+	file := s.openDataFile(mountPointsFileName)
 	var previous map[string]string
 	if err := file.LoadIfReadable(&previous, s.logger); err != nil {
 		return err
@@ -43,7 +41,7 @@ func (s *directorySet) excludeUnmountedDisks(findMountPoint func(path string) st
 		expected, actual := previous[disk.path], findMountPoint(disk.path)
 		if len(disk.stored) == 0 && len(actual) < len(expected) {
 			latest[disk.path] = expected
-			s.recordFailure(disk.path, fmt.Errorf("%s is not mounted; mount it or remove that --extra-disk, then restart the node", expected))
+			s.recordFailure(disk.path, fmt.Errorf("%s is not mounted; mount it and restart the node, or run `varve node remove-disk --destroyed`", expected))
 		} else {
 			latest[disk.path], mounted = actual, append(mounted, disk)
 		}
@@ -56,4 +54,14 @@ func (s *directorySet) excludeUnmountedDisks(findMountPoint func(path string) st
 		s.logger.Warn("cannot record the mount points of the extra disks", "error", err)
 	}
 	return nil
+}
+
+// recordMountPoint lets the next start detect that a disk that was added since the last one is not mounted.
+func (s *directorySet) recordMountPoint(path, mountPoint string) error {
+	file, mountPoints := s.openDataFile(mountPointsFileName), map[string]string{}
+	if err := file.LoadIfReadable(&mountPoints, s.logger); err != nil {
+		return err
+	}
+	mountPoints[path] = mountPoint
+	return file.Save(mountPoints)
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,14 +19,11 @@ const (
 )
 
 func (p *process) openBlockStore() (err error) {
-	var directories []string
-	for _, disk := range p.directories.listDirectories() {
-		directories = append(directories, filepath.Join(disk.path, poolDirectoryName))
-	}
+	directories := p.directories.listPoolDirectories()
 	p.blocks, err = blockstore.Open(blockstore.Config{
 		FS: p.environment.FS, PackBytes: p.environment.PackBytes, GetClusterVersion: p.directories.findClusterVersion,
 		Directories: directories, CapacityBytes: p.options.CapacityBytes, KeepFreePercent: p.options.KeepFreePercent, OnLoss: p.reportLoss,
-		MissingDiskCount: len(p.directories.failures), Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
+		CountMissingDisks: func() int { return len(p.directories.listFailures()) }, Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {
 		return err
@@ -55,7 +51,7 @@ func (p *process) openPool() error {
 	p.tables = placement.NewCache(placement.CacheConfig{Catalog: p.catalog, Logger: p.logger})
 	p.poolServer = pool.NewServer(pool.ServerConfig{
 		Endpoint: p.endpoint, Store: p.blocks, Tables: p.tables, Scheduler: p.scheduler,
-		HasUnreadableDisk: func() bool { return len(p.directories.failures) > 0 || p.blocks.HasSkippedData() },
+		HasUnreadableDisk: func() bool { return len(p.directories.listFailures()) > 0 || p.blocks.HasSkippedData() },
 	})
 	p.pool = pool.NewClient(pool.ClientConfig{
 		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables, Local: p.poolServer,

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/service/api"
+	"github.com/varve-storage/varve/internal/store/blockstore"
 	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
 )
 
@@ -42,6 +44,8 @@ type report struct {
 	UnreachablePeers map[id.Node]string
 	// EncryptedVolumes is set by the node that scans the volumes.
 	EncryptedVolumes []string `cbor:",omitempty"`
+	// Disks has the directories that the operator has named, and not their pool directories.
+	Disks []blockstore.DiskStatus `cbor:",omitempty"`
 	// Problems make the cluster unhealthy; Warnings do not.
 	Problems, Warnings []string
 }
@@ -125,8 +129,13 @@ func (p *process) reportBlockStore(result *report) {
 	if usage.Failure != "" {
 		result.Problems = append(result.Problems, "the block store is unavailable: "+usage.Failure)
 	}
-	result.Warnings = append(result.Warnings, p.directories.failures...)
-	for _, disk := range usage.Disks {
+	result.Disks = usage.Disks
+	for _, failure := range p.directories.listFailures() {
+		result.Disks = append(result.Disks, blockstore.DiskStatus{Directory: filepath.Join(failure.path, poolDirectoryName), Failure: failure.cause})
+	}
+	for index := range result.Disks {
+		disk := &result.Disks[index]
+		disk.Directory = filepath.Dir(disk.Directory)
 		if disk.Failure != "" {
 			result.Warnings = append(result.Warnings, formatDiskFailure(disk.Directory, disk.Failure))
 		} else if disk.CorruptCount > 0 {

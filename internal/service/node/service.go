@@ -27,6 +27,7 @@ func (p *process) startAPI() (stop func()) {
 		ExpiringCredentials: &p.expiringCredentials, GetCatalogID: p.directories.GetCatalogID,
 	})
 	p.serveReports()
+	p.serveDiskChanges()
 	listener := p.mux.Listen(pki.ServiceAPI)
 	return p.startTask("API server", func(ctx context.Context) error { return server.Run(ctx, listener) })
 }

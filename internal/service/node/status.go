@@ -153,7 +153,7 @@ func (o *observation) describeNode(node membership.Node) *varvev1.NodeStatus {
 		Version: report.Version, CapacityBytes: report.CapacityBytes, PhysicalBytes: report.FileBytes,
 		AttachedVolumeCount: uint64(report.WriterCount), ConnectionCount: uint64(report.ConnectionCount),
 		CpuSeconds: report.CPUSeconds, ResidentBytes: uint64(report.ResidentBytes),
-		CredentialExpiryTime: api.FormatTimestamp(report.CredentialExpiry),
+		CredentialExpiryTime: api.FormatTimestamp(report.CredentialExpiry), Disks: describeDisks(report.Disks),
 	}
 }
 

@@ -162,7 +162,7 @@ func (c *checkpointer) freezeIndex() error {
 	c.index.stateMutex.Lock()
 	defer c.index.stateMutex.Unlock()
 	c.index.replayBytes.Store(0)
-	metadata := checkpointMetadata{MinimumStamp: c.index.minimumStamp, HighestStamp: c.disks.label.Load().highestStamp, DiskCount: len(c.disks.readable)}
+	metadata := checkpointMetadata{MinimumStamp: c.index.minimumStamp, HighestStamp: c.disks.label.Load().highestStamp, DiskCount: c.disks.countUndrained()}
 	if c.isReplayed {
 		c.number++
 		metadata.Number = c.number

@@ -40,6 +40,8 @@ type disk struct {
 	// readmissionCount and readmissionTime belong to Store.rereadSkippedData.
 	readmissionCount int
 	readmissionTime  time.Time
+	// A draining disk has no free space, and takes no new pack. A drained one also has no pack, so checkpoints do not count it.
+	isDraining, isDrained atomic.Bool
 	// hasLabel is false if the last recovery could not create the label, as on a full disk.
 	hasLabel atomic.Bool
 	// refusalTime is that of the last ENOSPC or EDQUOT beside free bytes.
@@ -178,7 +180,7 @@ func (d *disk) getWriteFailureTime() time.Time {
 func (d *disk) getStatus() DiskStatus {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	status := DiskStatus{Directory: d.directory, CorruptCount: d.corruptCount.Load()}
+	status := DiskStatus{Directory: d.directory, CorruptCount: d.corruptCount.Load(), IsDraining: d.isDraining.Load()}
 	if d.readFailure != nil {
 		status.Failure = "unreadable: " + d.readFailure.Error()
 	} else if d.writeFailure != nil {

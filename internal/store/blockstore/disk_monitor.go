@@ -13,7 +13,7 @@ const diskCheckInterval = 5 * time.Second
 // monitorDisk finds the faults of d that no request reveals: those of an idle disk, and deleted packs,
 // which stay readable through their descriptors until the process ends.
 func (s *Store) monitorDisk(d *disk) {
-	for hasFailed := false; retry.Sleep(s.lifetime, diskCheckInterval) == nil; {
+	for hasFailed := false; retry.Sleep(s.lifetime, diskCheckInterval) == nil && slices.Contains(s.listDisks(), d); {
 		endOperation := d.trackOperation()
 		hasFailed = s.checkDisk(d, hasFailed) != nil
 		endOperation()

@@ -23,6 +23,15 @@ type diskSet struct {
 	label      atomic.Pointer[fileHeader]
 }
 
+func (s *diskSet) countUndrained() (count int) {
+	for _, d := range s.readable {
+		if !d.isDrained.Load() {
+			count++
+		}
+	}
+	return count
+}
+
 // rankDisks orders the disks for a new file: no recent write failure first, then from preferredIndex on.
 func (s *diskSet) rankDisks(preferredIndex int) []*disk {
 	ranked := slices.Concat(s.readable[preferredIndex:], s.readable[:preferredIndex])

@@ -31,7 +31,7 @@ type engine struct {
 func newEngine(s *Store) *engine {
 	l := &lifecycle{config: s.config, metrics: s.metrics, recordLoss: s.recordLoss}
 	l.lifetime, l.cancel = context.WithCancelCause(s.lifetime)
-	disks := &diskSet{lifecycle: l, readable: s.disks, hasWriteFailure: s.hasWriteFailure}
+	disks := &diskSet{lifecycle: l, readable: s.listDisks(), hasWriteFailure: s.hasWriteFailure}
 	disks.label.Store(&fileHeader{})
 	packs := &packSet{lifecycle: l, byID: map[packID]*pack{}, truncatedSizes: map[packID]uint32{}, skippedSectors: map[*pack]uint32{}}
 	space := &spaceMeter{lifecycle: l, disks: disks, packs: packs}
@@ -72,7 +72,7 @@ func (e *engine) close() (err error) {
 		a.sealPack()
 	}
 	if e.index.table != nil {
-		if e.checkpoints.isReplayed && errors.Is(context.Cause(e.lifetime), ErrClosed) {
+		if cause := context.Cause(e.lifetime); e.checkpoints.isReplayed && (errors.Is(cause, ErrClosed) || errors.As(cause, new(*diskChange))) {
 			if err = e.checkpoints.writeFinalCheckpoint(); err == nil {
 				_ = e.disks.raiseLabels(fileHeader{checkpointNumber: e.checkpoints.number}) // They only reveal an older index.
 			}

@@ -44,7 +44,7 @@ func (s *Store) EraseGarbage(ctx context.Context) error {
 		if err := errors.Join(e.compactor.compactWhileIdle(task), e.eraser.eraseGarbage(task)); err != nil {
 			return err
 		}
-		for _, d := range s.disks {
+		for _, d := range s.listDisks() {
 			if !slices.Contains(e.disks.readable, d) {
 				return fmt.Errorf("%w: %s", errDiskUnreadable, d.directory)
 			}

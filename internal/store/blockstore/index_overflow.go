@@ -2,6 +2,7 @@ package blockstore
 
 const (
 	indexOverflowName = "index-overflow"
+	movedSegmentName  = "SEGMENT.tmp"
 	// indexMarginBytes exceeds the segments of one checkpoint and one merge step.
 	indexMarginBytes = 128 << 20
 )

@@ -31,7 +31,7 @@ func TestBadSectorInTheLabelCostsNoCopy(t *testing.T) {
 		require.NoError(t, checkBlocks(store, blocks, 7))
 		require.True(t, store.NeedsScrub())
 		require.EqualValues(t, 1, store.GetUsage().Disks[0].CorruptCount)
-		label, err := store.disks[0].readHeaderFile(labelName)
+		label, err := store.listDisks()[0].readHeaderFile(labelName)
 		require.NoError(t, err)
 		require.EqualValues(t, 7, label.highestStamp)
 

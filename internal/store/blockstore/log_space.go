@@ -31,7 +31,7 @@ func (s *Store) MeasureSharedSpace(logBytes uint64) (SharedSpace, error) {
 	tailKeepFreeBytes, diskCount := e.space.limits.getKeepFreeBytes(TailReserve), uint64(len(e.disks.readable))
 	diskReserveBytes := e.space.limits.reserveBytes / diskCount
 	floorBytes := min(max(diskReserveBytes/3, minLogFloorBytes), maxLogFloorBytes)
-	first := s.disks[0]
+	first := s.listDisks()[0]
 	freeBytes := e.config.getUsableSpace(first).AvailBytes
 	sharedBytes := subtractSaturating(freeBytes+e.reserves.getTailSpareBytes(first)+logBytes, diskReserveBytes)
 	space := SharedSpace{FileBytes: e.space.getFileBytes(), HasTailReserve: e.space.getAvailableBytes(tailKeepFreeBytes) > 0}

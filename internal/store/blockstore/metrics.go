@@ -18,7 +18,7 @@ type metrics struct {
 	missingCopyCount atomic.Uint64
 }
 
-func newMetrics(registerer prometheus.Registerer, missingDiskCount int, getUsage func() Usage) *metrics {
+func newMetrics(registerer prometheus.Registerer, countMissingDisks func() int, getUsage func() Usage) *metrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func(Usage) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
@@ -35,7 +35,7 @@ func newMetrics(registerer prometheus.Registerer, missingDiskCount int, getUsage
 				count++
 			}
 		}
-		return count + uint64(missingDiskCount)
+		return count + uint64(countMissingDisks())
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "fill_ratio", Help: "Size of the files as a share of that size plus the available space, or NaN while the store is unavailable.",

@@ -15,7 +15,7 @@ import (
 func TestMetricsShowDiskFaults(t *testing.T) {
 	var injector faultInjector
 	config, registry := makeConfig(injector.wrapFS(vfs.NewMem())), prometheus.NewRegistry()
-	config.Registerer, config.MissingDiskCount = registry, 1
+	config.Registerer, config.CountMissingDisks = registry, func() int { return 1 }
 	store, blocks := openStore(t, config), makeBlocks(0, 2)
 	getValue := func(name string) (value float64) {
 		families, err := registry.Gather()

@@ -113,7 +113,8 @@ func (s *Store) writeSerialFiles(header fileHeader) error {
 // writeToDisks fails only if write succeeds on no readable disk.
 func (s *Store) writeToDisks(write func(*disk) error) error {
 	var failures []error
-	for _, d := range s.disks {
+	disks := s.listDisks()
+	for _, d := range disks {
 		err := d.getReadFailure()
 		if err == nil {
 			err = write(d)
@@ -122,7 +123,7 @@ func (s *Store) writeToDisks(write func(*disk) error) error {
 			failures = append(failures, err)
 		}
 	}
-	if len(failures) < len(s.disks) {
+	if len(failures) < len(disks) {
 		return nil
 	}
 	return errors.Join(failures...)

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,7 +87,10 @@ func (k *reserveKeeper) getReserveAccess(reserve Reserve) reserveAccess {
 func (d *disk) getUsage() vfs.DiskUsage {
 	usage, err := d.fs.GetDiskUsage(d.directory)
 	if err != nil { // If the disk has failed, the next write reports it.
-		return vfs.DiskUsage{TotalBytes: unknownDiskBytes, AvailBytes: unknownDiskBytes}
+		usage = vfs.DiskUsage{TotalBytes: unknownDiskBytes, AvailBytes: unknownDiskBytes}
+	}
+	if d.isDraining.Load() {
+		usage.AvailBytes = 0
 	}
 	return usage
 }
@@ -171,7 +175,8 @@ func (s *Store) GetSpace() Usage { return s.measureUsage(false) }
 
 func (s *Store) measureUsage(includesPacks bool) Usage {
 	var usage Usage
-	for _, d := range s.disks {
+	disks := s.listDisks()
+	for _, d := range disks {
 		usage.Disks = append(usage.Disks, d.getStatus())
 	}
 	if err := s.stalls.GetError(); err != nil { // A query of the free space could block too.
@@ -185,9 +190,16 @@ func (s *Store) measureUsage(includesPacks bool) Usage {
 	}
 	defer e.release()
 	if includesPacks {
+		packBytes := map[*disk]uint64{}
 		for _, p := range e.index.listPackUsage() {
 			usage.Add(p.live)
 			usage.GarbageBytes += p.garbageBytes
+			packBytes[p.pack.disk] += p.size
+		}
+		for index, d := range disks {
+			if slices.Contains(e.disks.readable, d) {
+				usage.Disks[index].PackBytes, usage.Disks[index].CapacityBytes = packBytes[d], e.config.getUsableSpace(d).TotalBytes
+			}
 		}
 	}
 	usage.FileBytes = e.space.getFileBytes()

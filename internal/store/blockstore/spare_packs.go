@@ -180,6 +180,9 @@ func (a *appender) selectSparePack(size uint64, access reserveAccess) *disk {
 		return p.disk
 	}
 	for _, d := range set.disks.rankDisks(a.diskIndex) {
+		if d.isDraining.Load() {
+			continue
+		}
 		a.spareName = d.spares.takePack(keptCount)
 		if a.spareName != "" {
 			a.sealPack()

@@ -6,7 +6,7 @@ const spareMarginBytes = 1 << 30
 // MeasureSpareBytes returns the free space of the first disk that a cache may use, or the negated amount that
 // it must return. The rest keeps the store from being Usage.NearlyFull.
 func (s *Store) MeasureSpareBytes() int64 {
-	freeBytes := s.config.getUsableSpace(s.disks[0]).AvailBytes
+	freeBytes := s.config.getUsableSpace(s.listDisks()[0]).AvailBytes
 	e, err := s.acquireEngine()
 	if err != nil { // The store takes no puts, and a recovery should not empty the cache.
 		return int64(freeBytes) - spareMarginBytes

@@ -53,9 +53,12 @@ var errIndexFault = errors.New("I/O error in the hash index")
 // Store is safe for concurrent use. It replaces its engine after a disk or
 // index failure, so recovery at run time is the same code as recovery at start.
 type Store struct {
-	config  Config
-	disks   []*disk
-	metrics *metrics
+	config Config
+	// disks changes only between two engines.
+	disks atomic.Pointer[[]*disk]
+	// diskChangeLock is held by AddDisk and RemoveDisk.
+	diskChangeLock sync.Mutex
+	metrics        *metrics
 	// putBlockCount omits the copies of repair.
 	putBlockCount atomic.Uint64
 
@@ -100,6 +103,9 @@ func Open(config Config) (*Store, error) {
 	if config.GetClusterVersion == nil {
 		config.GetClusterVersion = func() version.Cluster { return version.MaxCluster }
 	}
+	if config.CountMissingDisks == nil {
+		config.CountMissingDisks = func() int { return 0 }
+	}
 	if config.OnLoss == nil {
 		config.OnLoss = func(HashRange) {}
 	}
@@ -107,12 +113,12 @@ func Open(config Config) (*Store, error) {
 	s.stalls.OnChange = s.handleStallChange
 	s.hasWriteFailure = make(chan struct{}, 1)
 	s.unreadable.failureTimes = map[block.Hash]time.Time{}
+	var disks []*disk
 	for _, directory := range config.Directories {
-		s.disks = append(s.disks, &disk{
-			fs: config.FS, directory: directory, stalls: &s.stalls, probeLock: make(chan struct{}, 1), labelLock: make(chan struct{}, 1), requestScrub: s.requestScrub,
-		})
+		disks = append(disks, s.newDisk(directory))
 	}
-	s.metrics = newMetrics(config.Registerer, config.MissingDiskCount, s.GetUsage)
+	s.disks.Store(&disks)
+	s.metrics = newMetrics(config.Registerer, config.CountMissingDisks, s.GetUsage)
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	opened, err := s.startEngine(nil)
 	if err != nil {
@@ -120,12 +126,18 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open block store: %w", err), s.unlockDisks())
 	}
 	s.probes.Go(s.probeWrites)
-	for _, d := range s.disks {
+	for _, d := range s.listDisks() {
 		s.probes.Go(func() { s.monitorDisk(d) })
 	}
 	go s.superviseEngine(opened)
 	return s, nil
 }
+
+func (s *Store) newDisk(directory string) *disk {
+	return &disk{fs: s.config.FS, directory: directory, stalls: &s.stalls, probeLock: make(chan struct{}, 1), labelLock: make(chan struct{}, 1), requestScrub: s.requestScrub}
+}
+
+func (s *Store) listDisks() []*disk { return *s.disks.Load() }
 
 // Close waits for running calls, checkpoints the index and closes all files.
 func (s *Store) Close() error {
@@ -224,8 +236,12 @@ func (s *Store) superviseEngine(e *engine) {
 			s.closeError = err
 			break
 		}
-		s.config.Logger.Error("reopening the block store", "error", cause, "close_error", err)
-		s.metrics.recoveries.Inc()
+		if change, isPlanned := errors.AsType[*diskChange](cause); isPlanned { // It needs no final checkpoint, which fails on a full disk.
+			change.result <- change.apply()
+		} else {
+			s.config.Logger.Error("reopening the block store", "error", cause, "close_error", err)
+			s.metrics.recoveries.Inc()
+		}
 		e = s.restartEngine(cause)
 	}
 	s.setEngine(nil, ErrClosed)
@@ -245,14 +261,14 @@ func (s *Store) restartEngine(cause error) *engine {
 		if retry.Sleep(s.lifetime, reopenInterval) != nil {
 			return nil
 		}
-		for _, d := range s.disks {
+		for _, d := range s.listDisks() {
 			d.setReadFailure(nil)
 		}
 	}
 }
 
 func (s *Store) unlockDisks() (err error) {
-	for _, d := range s.disks {
+	for _, d := range s.listDisks() {
 		if d.lock != nil {
 			err = errors.Join(err, d.lock.Close())
 		}

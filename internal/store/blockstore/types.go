@@ -36,8 +36,8 @@ type Config struct {
 	FS vfs.FS
 	// Directories has one directory per disk. The order may change between runs.
 	Directories []string
-	// MissingDiskCount is the number of disks that Directories omits because they have failed. Only a metric uses it.
-	MissingDiskCount int
+	// CountMissingDisks returns the number of disks that Directories omits because they have failed. Only a metric uses it.
+	CountMissingDisks func() int
 	// CapacityBytes limits the total size of the store's files. With zero, only the file systems do.
 	CapacityBytes uint64
 	// KeepFreePercent is the share of the first directory's file system that puts leave free for other programs.
@@ -159,6 +159,10 @@ type DiskStatus struct {
 	Failure string
 	// CorruptCount is the number of corrupt copies found on the disk since Open.
 	CorruptCount uint64
+	// IsDraining is set during RemoveDisk.
+	IsDraining bool
+	// PackBytes and CapacityBytes are zero if the disk or the store is unavailable, and in GetSpace.
+	PackBytes, CapacityBytes uint64
 }
 
 // ScrubResult counts the records that Scrub read and the copies that it discarded.

@@ -111,7 +111,7 @@ func (r *copyReader) recordFailedRead(p *pack, entry *indexEntry, cause error) e
 // findSkippedDataDeadline returns the time from which what the recovery of e has skipped counts as lost, or zero.
 func (s *Store) findSkippedDataDeadline(e *engine) time.Time {
 	switch {
-	case len(e.disks.readable) == len(s.disks) && len(e.packs.skippedSectors) == 0:
+	case len(e.disks.readable) == len(s.listDisks()) && len(e.packs.skippedSectors) == 0:
 		s.skippedDataDeadline = time.Time{}
 	case s.skippedDataDeadline.IsZero() || len(e.disks.readable) < s.readableDiskCount:
 		s.skippedDataDeadline = time.Now().Add(unreadableTimeout)
@@ -123,7 +123,7 @@ func (s *Store) findSkippedDataDeadline(e *engine) time.Time {
 // rereadSkippedData repeats the recovery if a disk or sector that it has skipped becomes readable before the deadline.
 func (s *Store) rereadSkippedData(e *engine) {
 	for e.packs.checkAbsence() != nil && retry.Sleep(e.lifetime, rereadInterval) == nil {
-		for _, d := range s.disks {
+		for _, d := range s.listDisks() {
 			elapsed := time.Since(d.readmissionTime)
 			if elapsed >= unreadableTimeout {
 				d.readmissionCount = 0

@@ -68,6 +68,7 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, node.Address, cmp.Or(node.Zone, "-"), formatBoolean(node.Voter), usage)
 	}
+	printDisks(w, status.Nodes)
 	if len(status.ClientNodes) > 0 {
 		fmt.Fprintln(w, "\nCLIENT-ONLY NODE\tSTATE\tADDRESS\tZONE\tATTACHED")
 	}

@@ -22,6 +22,7 @@ import (
 func newNodeCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Run, maintain and remove nodes"}
 	command.AddCommand(newNodeRunCommand(app), newNodeRemoveCommand(app), newNodeMaintenanceCommand(app), newNodeOKToStopCommand(app), newNodeSaveZoneCommand(app))
+	command.AddCommand(newNodeAddDiskCommand(app), newNodeRemoveDiskCommand(app))
 	return command
 }
 
