@@ -14,8 +14,8 @@ import (
 const (
 	maxQueuedGroups = 64
 	maxIdleGroups   = 8
-	// maxGroupsInFlight applies to each lane. Four instead of one shorten p99 by 4 to 10%. See journal/commit-lane-member.md.
-	maxGroupsInFlight = 4
+	// The groups that each lane has in flight. More small ones only add syncs. See journal/commit-lane-member.md.
+	maxSmallWriteCount, maxBulkWriteCount = 2, 4
 )
 
 // committer keeps small batches and bulk records in separate lanes, so that no commit shares a file or a sync with bulk bytes.
@@ -32,8 +32,8 @@ type committer struct {
 
 func newCommitter(table *fileTable) *committer {
 	c := &committer{shared: table.shared, index: table.index, table: table}
-	c.small = &lane{committer: c, maxWriteCount: maxGroupsInFlight}
-	c.bulk = &lane{committer: c, maxWriteCount: maxGroupsInFlight, isBulk: true}
+	c.small = &lane{committer: c, maxWriteCount: maxSmallWriteCount}
+	c.bulk = &lane{committer: c, maxWriteCount: maxBulkWriteCount, isBulk: true}
 	return c
 }
 

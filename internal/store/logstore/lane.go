@@ -157,7 +157,7 @@ func (l *lane) finishGroup(finished *group, err error) {
 	}
 	l.mutex.Lock()
 	finished.isDone, finished.err = true, err
-	var buffer [maxGroupsInFlight]groupResult
+	var buffer [maxBulkWriteCount]groupResult
 	results := buffer[:0]
 	for len(l.inFlight) > 0 && l.inFlight[0].isDone {
 		results = append(results, l.completeGroupLocked(l.inFlight[0]))
