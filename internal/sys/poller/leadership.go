@@ -18,9 +18,10 @@ const (
 )
 
 // LeaveLoop makes another worker the leader at once. A handler calls it before it blocks or computes for long.
-// A call from any other goroutine costs at most a needless change of the leader.
+// A call from any other goroutine costs at most a needless change of the leader. It has no effect
+// before EnableTimers, because a worker that starts in simulated time would stop that.
 func LeaveLoop() {
-	if p := startedPoller.Load(); p != nil {
+	if p := timerPoller.Load(); p != nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if p.takeoverTime != 0 {

@@ -57,6 +57,8 @@ func TestLongIterationLosesTheLeadershipBetweenTasks(t *testing.T) {
 }
 
 func TestLeaveLoopReplacesTheLeader(t *testing.T) {
+	EnableTimers()
+	defer timerPoller.Store(nil)
 	runInEachMode(t, func(t *testing.T) {
 		isReplaced := make(chan bool)
 		watchEvents(t, func() {

@@ -47,7 +47,7 @@ func (s *Socket) waitForInput() error {
 		if timeout <= 0 {
 			return os.ErrDeadlineExceeded
 		}
-		defer time.AfterFunc(timeout, s.resumeReader).Stop()
+		defer AfterFunc(timeout, s.resumeReader).Stop()
 	}
 	s.suspend(struct{}{})
 	return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/cluster/space"
+	"github.com/varve-storage/varve/internal/sys/poller"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
@@ -233,9 +234,12 @@ func (q *admissionQueue) waitForGates(t *ticket, end gate) error {
 			changed, granted = q.watchChanges(), t.watchGrant()
 		}
 		reason, start := q.getWaitReason(), time.Now()
+		isFirstWait := !t.hasWaited
 		t.hasWaited = true
 		q.mutex.Unlock()
-		q.stager.dispatchWrites()
+		if q.stager.dispatchWrites(); isFirstWait {
+			poller.LeaveLoop()
+		}
 		isClientClosed := false
 		select {
 		case <-t.becameFirst:
