@@ -28,3 +28,24 @@ Only the last was built, and nothing was timed. The table survives as a test tha
   would have been worse: a restarted node sees all nodes as down, so it would have refused the declaration that a cold start needs. A declaration has two effects, and only the second risks data:
   the voters stop waiting for the replica, and the node's record changes. The second needs a quorum anyway, so the check is now in its transaction, and the polling is gone.
   That also ended a race in which three concurrent requests for nodes that had just died each counted one missing node.
+
+## A second reader's attempts
+
+Two local clusters, both locked for an hour, with only the administrator's commands. Most volumes had a retention of 5 s, so that a lost hold would show at once.
+Rows marked "read" were judged from the code and not run.
+
+| Attempt | Result |
+| --- | --- |
+| Purge, expire, salvage, shorter retention, release of a hold, `snapshot delete`, `release-backups`, shorter delay | Refused (`TestAdministratorDestroysNoLockedHistory`) |
+| `cluster backup --keep 5s` | **Released every backup older than the delay at once.** Fixed. |
+| `node remove --destroyed` of three nodes during a cold start | **Marked all three.** Fixed. |
+| `volume resize` to 4 KiB; create or clone onto the name; a snapshot of the same name | Refused, or unchanged |
+| Delete a held volume, wait four retentions, collect | Undeleted, and the held instant was readable |
+| Move a held volume away, wait, collect | The kept copy had the hold, the instant and the snapshot |
+| Move away and back; switch over, then `standby delete` on both sides | Each cluster kept its copy and snapshots. Dropping a standby was refused. |
+| `volume move --abort` on both sides, `cluster unpair` with and without `--destroyed`, during a hydration | Refused, or no effect |
+| `unpair --destroyed` of a source that only does not answer, once the volume has expired (read, then tested) | **Removed the volume from the backups.** Fixed. With a volume or snapshot left, it needs a purge. |
+| A schedule named like a snapshot, with `--keep-count 1` every 5 s (read) | A snapshot keeps its own expiry, and needs its age as well as the count |
+| Drain three dead nodes instead of declaring them destroyed | All three drains wait for the blocks |
+| `cluster claim --all`, `cluster create` | No effect |
+| `cluster restore`, `cluster salvage` (read) | They need root on the voters, which the lock does not cover |

@@ -17,7 +17,7 @@ Only the second was built.
 ## Decisions within it
 
 - **The request for a head is a barrier**, the same as for a clone of the present. The alternative, a shorter batch age and a watermark kept by the writer, would let
-  a burst defer destage, but needs new state in the data path. The barrier needed none, and also covers detached volumes and dead writers. Its cost to commit latency is not measured.
+  a burst defer destage, but needs new state in the data path. The barrier needed none, and also covers detached volumes and dead writers. [Its cost](standby-pacing.md) was measured later.
 - **The source creates the standby over the link.** A command that called both clusters would need two credentials. The call adds only an empty record, and takes no local ID from the peer:
   a first draft derived pin IDs from the standby's ID, which would have let a peer overwrite any pin.
 - **The first state of an instant wins.** With one guard for each refused head, a shorter retention at the source would use all 16 guards in 16 trims.
@@ -31,10 +31,8 @@ Only the second was built.
 - **No replay between trims.** `WalkSince` and the check both skip the state at the horizon if origin and earlier records are equal.
   For 100 writes on a history of 150,000 they read 110 pages together without that skip in `WalkSince`, and 46 with it.
   Also skipping the shared subtrees before the horizon left 10 (`TestFollowingARootReadsFewPagesBetweenTrims`).
-- **One transaction for each head**, at most 1,000 per second. Batching them would save commits, and is not built.
-
-## Lag
-
-Two local clusters of five nodes on four shared cores, a link of 30 ms, 100 protected volumes, 400 writes/s, and a collection on each side:
-3,000 samples of the lag in 30 s had a median of 0.65 s, a p99 of 1.3 s and a maximum of 1.7 s. Promoting all 100 with a running source took 1.7 s.
-That is one run on a loaded machine, and shows only that nothing serializes the standbys.
+- **Every replay is bounded.** Validation first bounded only those at the horizon and at the present, so a clone of another instant of a forged root could take any amount of memory.
+  It now checks the instant before each new checkpoint. That misses records put before an old one, because shared subtrees are not read, so the reader has a bound too.
+- **A scrub pulls lost blocks again**, since it already names them. The alternative, a full walk by each follower after any reported loss, stamps every block of every standby.
+  Standbys are walked first, so that their clones and backups do not report the same blocks.
+- **One transaction for each head**, at most 667 per second. Batching them would save commits, and is not built.

@@ -1,5 +1,5 @@
 // Command standby measures the lag of standbys, their cost to the source, and the catch-up after an outage.
-// docs/performance/standby.md describes the method. Every run has two new clusters, and verifies its data.
+// docs/benchmarking.md describes the method. Every run has two new clusters, and verifies its data.
 package main
 
 import (

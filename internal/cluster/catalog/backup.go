@@ -103,7 +103,8 @@ func (c *Catalog) GetBackupTimes(ctx context.Context) (times clock.Interval, err
 }
 
 // ReleaseBackupImport removes from all backups the roots that read through an aborted move. They would stop every GC cycle.
-func (c *Catalog) ReleaseBackupImport(ctx context.Context, moveID id.Move) error {
+// conditions apply only if there is such a root.
+func (c *Catalog) ReleaseBackupImport(ctx context.Context, moveID id.Move, conditions ...Option) error {
 	if _, _, err := c.listSettledRootSets(ctx); err != nil {
 		return err
 	}
@@ -111,8 +112,8 @@ func (c *Catalog) ReleaseBackupImport(ctx context.Context, moveID id.Move) error
 	pins = slices.DeleteFunc(pins, func(pin Record[Pin]) bool {
 		return pin.Value.Purpose != PinBackup || !slices.Contains(pin.Value.Imports, moveID)
 	})
-	return errors.Join(err, c.pins.DeleteListed(ctx, pins),
-		c.removeBackupRoots(ctx, "", func(root backupRoot) bool { return slices.Contains(root.Imports, moveID) }))
+	return errors.Join(err, c.pins.DeleteListed(ctx, pins, conditions...),
+		c.removeBackupRoots(ctx, "", func(root backupRoot) bool { return slices.Contains(root.Imports, moveID) }, conditions...))
 }
 
 // ConfirmCommitsThrough records that a salvaged backup has every commit that preceded instant.

@@ -60,7 +60,7 @@ The cluster retains the data that it names until the backup is released.`,
 		}
 		note := fmt.Sprintf("Backups from before %s are no longer restorable.", horizon)
 		if released.GetLimitedByLock() {
-			note = "The cluster is locked, so only the backups that are older than its unlock delay were released."
+			note = fmt.Sprintf("The cluster is locked, so backups from before %s stay restorable until the first backup after its unlock delay.", horizon)
 		}
 		return app.printBackup(*path, createdAt, int(backup.VolumeCount), note, backup.IncompleteVolumes...)
 	})

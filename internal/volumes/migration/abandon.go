@@ -125,7 +125,7 @@ func (s *Pairing) abandonHydration(ctx context.Context, move registry.Move) erro
 	if slices.ContainsFunc(selected.Pins, mayCopyImports) {
 		return fmt.Errorf("%w: a clone, restore or snapshot of volume %q is in progress; run the command again after it", ErrWrongState, move.Name)
 	}
-	if err := s.Catalog.ReleaseBackupImport(ctx, move.ID); err != nil {
+	if err := s.Catalog.ReleaseBackupImport(ctx, move.ID, s.Volumes.RequireUnlocked("remove a volume from a backup")); err != nil {
 		return err
 	}
 	_, err = s.Catalog.Transact(ctx, append(steps, s.abortHydration(move.ID, reasonDestroyed))...)
