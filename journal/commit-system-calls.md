@@ -16,4 +16,4 @@ The counts include the voters' idle work, and tracing inflates those of waiting 
 `CLOCK_BOOTTIME` is now Go's monotonic clock plus an offset, which is measured again whenever the wall clock has moved against it. That removes 17 calls; the other differences are noise.
 Using the monotonic clock alone would have made every suspend a pause, with its refused instants.
 
-**Not done.** The takeover alarm is still set and canceled in each iteration of the event loop. Where the slowest 1% of commits spend their time under load is still unexplained.
+[The member's side of a commit](commit-lane-member.md) continues with the takeover alarm.

@@ -50,6 +50,12 @@ unreadable files, full disks and destroyed files; `-seeds` sets their number.
 A review found one undetected loss in the first version. A relocation could leave a second copy after a torn group, which a start preferred to the acknowledged
 one although it lay after the judged end. Such a file is now copied.
 
+A second review restored the deterministic tests of power loss and bad pages that the random one had replaced; all passed. It found that a start which kept the older of two copies
+forgot the boot of the newer. No recovery asks about that boot.
+
+Under the race detector, the in-memory disk dominated: `WriteAt` extends a file byte by byte, and each sync or crash image copies whole files. With sequential writes to new files
+and a plain disk where no node restarts, the tests of `writelog` take about 200 s of CPU instead of 470.
+
 A wrong guess: on a full disk, the bulk lane first gave up its file, which wasted most of it. Now the commit lane takes that file over.
 
 ## Measurements
