@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
@@ -46,7 +47,10 @@ func (r *run) runOnNewCluster(parentCtx context.Context) (err error) {
 	}
 	if err = r.startCluster(ctx); err == nil {
 		err = r.measureScenario(ctx)
-		err = errors.Join(err, r.cluster.Close(), r.saveNodeLogs())
+		err = errors.Join(err, r.saveNodeLogs())
+	}
+	if r.cluster != nil {
+		err = errors.Join(err, r.cluster.Close())
 	}
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
@@ -83,6 +87,17 @@ func (r *run) prepareEnvironment(directory string) (*devcluster.Environment, err
 func (r *run) startCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
 	defer cancel()
+	configuration, err := config.LoadClient(r.environment.GetConfigPath())
+	if err != nil {
+		return err
+	}
+	if r.cluster, err = client.New(configuration.Clusters[0]); err != nil {
+		return err
+	}
+	if r.isSeparate() && r.machineIndex == 0 {
+		// Voters create a catalog by themselves only shortly after `cluster init`. StartAll reports a cluster that has none.
+		go func() { _, _ = r.cluster.CreateCatalog(ctx, &emptypb.Empty{}) }()
+	}
 	if err := r.environment.StartAll(ctx, devcluster.Launcher{Executable: r.binaryPath}); err != nil {
 		return err
 	}
@@ -99,12 +114,7 @@ func (r *run) startCluster(ctx context.Context) error {
 			r.otherNodes = append(r.otherNodes, node)
 		}
 	}
-	configuration, err := config.LoadClient(status.ConfigPath)
-	if err != nil {
-		return err
-	}
-	r.cluster, err = client.New(configuration.Clusters[0])
-	return err
+	return nil
 }
 
 // newSampler adds the kernel's count of written bytes, which includes indexes and the catalog. It is 0 on tmpfs.
