@@ -119,6 +119,9 @@ func (a *putAttempt) dispatchBatches() <-chan struct{} {
 		}
 		a.dispatched = append(a.dispatched, batch)
 		a.enqueueBatch(batch)
+		if len(batch.indexes) >= scheduling.YieldBlockCount {
+			scheduling.YieldCore()
+		}
 	}
 	return nil
 }

@@ -137,7 +137,8 @@ func (s *Server) storeBlocks(ctx context.Context, from id.Node, header putHeader
 // verifyBlocks keeps wrong content from taking a hash, onto which correct puts
 // would then deduplicate.
 func verifyBlocks(blocks []block.Block) error {
-	for _, received := range blocks {
+	for index, received := range blocks {
+		scheduling.YieldCorePeriodically(index)
 		actual, err := received.Encoded.ComputeHash()
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidBlock, err)

@@ -17,6 +17,7 @@ var errNotMember = errors.New("it is not a known member")
 // connectPeer returns a connection that queues requests while it dials. It requires e.mutex.
 func (e *Endpoint) connectPeer(key route) *outbound {
 	peer, stream := key.peer, newStream()
+	stream.yieldsCore = key.lane == LaneBulk
 	_ = stream.writeFrame(frameHeader{kind: frameHello, call: callID(key.lane)}, [][]byte{[]byte(e.config.Self)}, unlimited)
 	caller := newOutbound(stream)
 	caller.watchdog = &watchdog{stream: stream, hasOutstandingCalls: caller.hasOutstandingCalls}

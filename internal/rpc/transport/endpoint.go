@@ -180,6 +180,7 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		}
 		lane, err := stream.readLane(ctx, conn)
 		if err == nil {
+			stream.yieldsCore = lane == LaneBulk
 			err = e.receiveFrames(ctx, stream, conn, lane.hasBulkRequests(), func(header frameHeader, body *bufferpool.Buffer) { server.handleFrame(ctx, header, body) })
 		}
 		e.config.Logger.Debug("inbound connection ended", "peer", server.peer, "error", err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/bufferpool"
 	"github.com/varve-storage/varve/internal/sys/poller"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	maxInlineWrite = 40 << 10
 	// writeChunkSize keeps plaintext and ciphertext in the processor's cache.
 	writeChunkSize = 240 << 10
+	// yieldReadBytes take about as long to receive as a chunk to encrypt.
+	yieldReadBytes = 128 << 10
 )
 
 // frameSink is the sending half of a connection.
@@ -33,6 +36,8 @@ type stream struct {
 	conn   net.Conn
 	socket *socket // Nil if conn cannot be written without blocking.
 	reader frameReader
+	// yieldsCore is set for LaneBulk, before connect. Commits wait for the other lanes.
+	yieldsCore bool
 	// hasReceived is set whenever bytes arrive, also in the middle of a frame.
 	hasReceived atomic.Bool
 	// receivedBytes counts those bytes.
@@ -87,8 +92,16 @@ func getUnderlyingConn(conn net.Conn) net.Conn {
 func (s *stream) Read(buffer []byte) (int, error) {
 	length, err := s.conn.Read(buffer)
 	s.hasReceived.Store(true)
-	s.receivedBytes.Add(int64(length))
+	if totalBytes := s.receivedBytes.Add(int64(length)); totalBytes%yieldReadBytes < int64(length) {
+		s.yieldCore()
+	}
 	return length, err
+}
+
+func (s *stream) yieldCore() {
+	if s.yieldsCore {
+		scheduling.YieldCore()
+	}
 }
 
 func (s *stream) close() {
@@ -183,12 +196,14 @@ func (s *stream) flushQueue() {
 
 func (s *stream) writeChunks(plaintext []byte) error {
 	for chunk := range slices.Chunk(plaintext, writeChunkSize) {
+		s.yieldCore()
 		if s.socket != nil {
 			s.socket.startCapture(len(chunk))
 		}
 		if _, err := s.conn.Write(chunk); err != nil {
 			return err
 		}
+		s.yieldCore()
 		if err := s.flushSocket(); err != nil {
 			return err
 		}

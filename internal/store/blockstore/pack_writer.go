@@ -9,6 +9,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/sys/fileio"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 const (
@@ -76,7 +77,8 @@ func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
 		var parts [][]byte
 		start := location{pack: w.id, offset: w.size.Load() + uint32(len(pending))}
 		parts, request.locations = layoutRecords(request.records, start, w.salt, w.version == formatVersion)
-		for _, part := range parts {
+		for index, part := range parts {
+			scheduling.YieldCorePeriodically(index)
 			pending = append(pending, part...)
 			length := writeSize - int(w.size.Load()%fileio.Alignment)
 			if len(pending) <= length {

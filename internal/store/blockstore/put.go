@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // maxBatchCount bounds the blocks of one index update, and so the size of one append.
@@ -126,6 +127,7 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 	var corrupt []indexEntry
 	var storedCount int
 	for i, item := range items {
+		scheduling.YieldCorePeriodically(i)
 		before, stamp := current[i], max(item.Stamp, current[i].Stamp)
 		switch {
 		case states[i] == copyIntact && (stamp == before.Stamp || defect.IsEnabled(defect.SkipStampRaise)):

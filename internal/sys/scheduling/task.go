@@ -29,6 +29,7 @@ func (f *Flow) StartTask(ctx context.Context) *Task {
 func (t *Task) Yield() error {
 	if elapsed := time.Since(t.stepStart); elapsed >= minTaskStep {
 		_ = t.flow.Acquire(t.ctx, int(min(elapsed, maxTaskStep).Seconds()*TaskBytesPerSecond)) // It fails only with the cause of ctx.
+		YieldCore()
 		t.stepStart = time.Now()
 	}
 	return context.Cause(t.ctx)

@@ -7,6 +7,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/bufferpool"
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // EncodeWrite returns the records of one write, without a time. They do not alias data.
@@ -38,6 +39,7 @@ func EncodePooledWrite(offset block.Offset, data []byte) (payloads [][]byte, buf
 	for free := buffer.Bytes; len(data) > 0; {
 		length := computeFirstRecordLength(offset, len(data))
 		payload := appendDataRecord(free[:0], offset, data[:length])
+		scheduling.YieldCore()
 		payloads, free = append(payloads, payload), free[len(payload):]
 		offset, data = offset+block.Offset(length), data[length:]
 	}

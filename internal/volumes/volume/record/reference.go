@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // referenceSize is the length of a hash and a 2-byte stored size.
@@ -35,6 +36,7 @@ func EncodeReferences(payload []byte, blocks []block.Block) ([]byte, []block.Blo
 			if err != nil {
 				return nil, nil, err
 			}
+			scheduling.YieldCorePeriodically(len(blocks))
 			blocks = append(blocks, block.Block{Hash: hash, Encoded: encoded})
 			references = append(binary.LittleEndian.AppendUint16(references, referenceSize), hash[:]...)
 			references = binary.LittleEndian.AppendUint16(references, uint16(encoded.ComputeTimelineSize()))

@@ -8,11 +8,8 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
-
-// yieldInterval is the number of blocks, about 0.1 ms of hashing, after which
-// Resolve lets foreground goroutines run.
-const yieldInterval = 32
 
 // LostBlockHash stands for a content that is unknown because its patch is lost. No block has this hash.
 var LostBlockHash = block.Hash(bytes.Repeat([]byte{0xff}, len(block.Hash{})))
@@ -71,8 +68,9 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 			entry.StoredSize = block.Size
 		}
 		entries = append(entries, entry)
-		if index%yieldInterval == yieldInterval-1 {
+		if index%scheduling.YieldBlockCount == scheduling.YieldBlockCount-1 {
 			runtime.Gosched()
+			scheduling.YieldCore()
 		}
 	}
 	return entries, blocks, nil
