@@ -82,6 +82,13 @@ func (v *Volume) findOpenLoss() int {
 // HasOpenLoss reports whether CloseLoss would change v.
 func (v *Volume) HasOpenLoss() bool { return v.findOpenLoss() >= 0 }
 
+// SkipOpenLossEpochs raises an epoch that equals the end of a closed range, which would otherwise count as open.
+func (v *Volume) SkipOpenLossEpochs() {
+	for v.HasOpenLoss() {
+		v.Epoch++
+	}
+}
+
 // CloseLoss extends the range that a catalog restore has lost through end, once. A node that was not stopped for
 // the restore acknowledges writes after Restore.Time, until it reaches the restored catalog.
 func (v *Volume) CloseLoss(end clock.Timestamp) {

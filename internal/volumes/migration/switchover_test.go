@@ -135,6 +135,30 @@ func TestSwitchOverPullsASnapshotThatTheHistoryLacks(t *testing.T) {
 	})
 }
 
+// addRangeEndingAtEpoch adds a refused range before the volume's history. It is an open loss while the volume has epoch.
+func addRangeEndingAtEpoch(record *catalog.Volume, epoch id.Epoch) {
+	record.AmbiguousTimes = []clock.Interval{{Earliest: 1, Latest: clock.FromTime(time.UnixMilli(int64(epoch)))}}
+}
+
+func TestAttachesDoNotReopenAClosedLoss(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, _ *testCluster) {
+		require.NoError(m.t, a.Volumes.Detach(m.ctx, volume.DetachRequest{Name: volumeName}))
+		_, err := a.Catalog.UpdateVolume(m.ctx, a.getVolume(), func(record *catalog.Volume) error {
+			addRangeEndingAtEpoch(record, record.Epoch+2)
+			return nil
+		})
+		require.NoError(m.t, err)
+		a.crashNodes() // An open range grows to the last start of a node.
+		a.startNodes()
+		time.Sleep(time.Second)
+		for range 4 {
+			a.attachVolume(volumeName)
+			require.NoError(m.t, a.Volumes.Detach(m.ctx, volume.DetachRequest{Name: volumeName}))
+		}
+		m.requireOwner(a, 1)
+	})
+}
+
 func TestForgedSwitchOverDoesNotShortenTheStandby(t *testing.T) {
 	for name, forge := range map[string]func(record *catalog.Volume, emptyRoot block.Hash){
 		"root":          func(record *catalog.Volume, emptyRoot block.Hash) { record.Root = emptyRoot },
@@ -147,6 +171,7 @@ func TestForgedSwitchOverDoesNotShortenTheStandby(t *testing.T) {
 		"overflowing gap": func(record *catalog.Volume, _ block.Hash) {
 			record.RetentionGaps = []clock.Interval{{Earliest: math.MinInt64, Latest: record.PublishedTime}}
 		},
+		"open loss": func(record *catalog.Volume, _ block.Hash) { addRangeEndingAtEpoch(record, record.Epoch) },
 		"invalid labels": func(record *catalog.Volume, emptyRoot block.Hash) {
 			record.Root, record.Labels = emptyRoot, map[string]string{"": ""}
 		},

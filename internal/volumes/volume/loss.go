@@ -62,6 +62,7 @@ func (e *Epochs) AdvanceEpoch(volume *catalog.Volume) {
 	}
 	e.closeLoss(volume)
 	volume.Epoch++
+	volume.SkipOpenLossEpochs()
 }
 
 // closeLosses stores closeLoss for volumes once every node is up or destroyed.

@@ -52,6 +52,7 @@ func (l *Lifecycle) PromoteHead(
 				volume.AddAmbiguousTimes(refused)
 			}
 		}
+		volume.SkipOpenLossEpochs()
 		event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: "to " + source.Time.String() + "; promotion of a standby"}
 		change := timeindex.Change{Time: stamp, SizeBytes: volume.SizeBytes, RestoreTo: view, Events: []timeindex.Event{event}}
 		if err := clock.WaitUntilPast(ctx, l.config.Clock, stamp); err != nil {

@@ -158,7 +158,7 @@ func (s *Service) NewArrivalStep(peer string, offered, imported catalog.Volume, 
 
 // retainsHistory reports whether the settings of offered, which the source chooses, keep each instant for minRetention.
 func retainsHistory(offered catalog.Volume, minRetention time.Duration) bool {
-	return offered.Retention >= minRetention && offered.DeletedAt == 0 &&
+	return offered.Retention >= minRetention && offered.DeletedAt == 0 && !offered.HasOpenLoss() &&
 		!slices.ContainsFunc(offered.RetentionGaps, func(gap clock.Interval) bool { return gap.Earliest <= 0 || gap.Earliest > gap.Latest })
 }
 
