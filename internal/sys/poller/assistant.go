@@ -3,6 +3,8 @@ package poller
 import (
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -10,13 +12,18 @@ const (
 	assistantCount = 3
 	// maxAssistantSleep is the longest time for which a blocked assistant delays the tasks that it has deferred.
 	maxAssistantSleep = time.Millisecond
+	// maxAssistantPollDuration is about two wake-ups.
+	maxAssistantPollDuration = 100 * time.Microsecond
 )
 
-// assistantState is guarded by poller.mutex, except for isActive, which only changes under it.
 type assistantState struct {
-	isActive atomic.Bool
-	// runningCount is the number of assistants that run tasks.
+	// isActive changes only under poller.mutex, which also guards runningCount, the number of assistants that run tasks.
+	isActive     atomic.Bool
 	runningCount int
+	// pollDuration is what busyPollPolicy, which belongs to the leader, permits under load.
+	pollDuration atomic.Int64
+	// hasNewTask ends the polling of one assistant.
+	hasNewTask atomic.Bool
 }
 
 func (s *assistantState) acceptsTasks() bool { return s.runningCount > 0 && s.isActive.Load() }
@@ -57,10 +64,20 @@ func (p *poller) superviseAssistants(rate *workRate) {
 	p.runWorker()
 }
 
-// runAssistant takes one event at a time, so that epoll passes the next one to another thread.
+// waitForEventOrTask takes one event at a time, so that epoll passes the next one to another thread.
+func (w *worker) waitForEventOrTask() []unix.EpollEvent {
+	duration := min(time.Duration(w.assistants.pollDuration.Load()), maxAssistantPollDuration)
+	for end := readMonotonic() + duration; readMonotonic() < end; yieldCore() {
+		if events := takeEvents(w.sourceEpoll, w.eventBuffer[:1], 0); len(events) > 0 || w.assistants.hasNewTask.CompareAndSwap(true, false) {
+			return events
+		}
+	}
+	return takeEvents(w.sourceEpoll, w.eventBuffer[:1], maxAssistantSleep)
+}
+
 func (w *worker) runAssistant(isStopped *atomic.Bool) {
 	for !isStopped.Load() {
-		events := takeEvents(w.sourceEpoll, w.eventBuffer[:1], maxAssistantSleep)
+		events := w.waitForEventOrTask()
 		w.mutex.Lock()
 		w.addTasksLocked(events)
 		w.assistants.runningCount++

@@ -14,6 +14,7 @@ func startTestAssistants(t *testing.T) (stop func()) {
 	require.NoError(t, err)
 	rate := new(workRate)
 	rate.highUntil.Store(int64(never))
+	p.assistants.pollDuration.Store(int64(maxAssistantPollDuration))
 	p.startAssistants(rate)
 	stop = func() {
 		rate.highUntil.Store(0)

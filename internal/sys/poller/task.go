@@ -20,6 +20,7 @@ func Defer(function func()) (isDeferred bool) {
 	defer p.mutex.Unlock()
 	if isDeferred = p.takeoverTime != 0 || p.assistants.acceptsTasks(); isDeferred {
 		p.tasks = append(p.tasks, task{function: function})
+		p.assistants.hasNewTask.Store(true)
 	}
 	return isDeferred
 }

@@ -40,6 +40,9 @@ type worker struct {
 //go:linkname yieldProcessor runtime.goyield
 func yieldProcessor()
 
+// yieldCore belongs in each polling loop, because the kernel may have queued a woken thread on this core, even if others are idle.
+func yieldCore() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+
 // runWorker returns when it finds another leader, or when the process is idle.
 func (p *poller) runWorker() {
 	w := &worker{poller: p, yieldTime: readMonotonic()}
@@ -135,10 +138,12 @@ func (w *worker) waitForEvents(policy *busyPollPolicy, deadline time.Duration) (
 	}
 	start, previous := readMonotonic(), w.lastSource
 	duration := policy.getDuration(start, w.meanWait)
+	if w.assistants.isActive.Load() {
+		w.assistants.pollDuration.Store(int64(policy.getDuration(start, 0)))
+	}
 	for previous != nil && previous.followUpScore > 0 && len(events) == 0 && readMonotonic() < min(start+duration, deadline) {
 		if events = takeEvents(w.sourceEpoll, w.eventBuffer[:], 0); len(events) == 0 {
-			// The kernel may have queued a woken thread on this core, even if others are idle.
-			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			yieldCore()
 		}
 	}
 	if len(events) == 0 {
