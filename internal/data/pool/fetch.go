@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/rpc/peerlatency"
+	"github.com/varve-storage/varve/internal/rpc/transport"
 )
 
 // fetch is the attempt to get one block by asking its holders one at a time. It
@@ -76,7 +77,10 @@ func (c *Client) advanceFetches(fetches []*fetch, kind getKind, mayBlock bool) {
 	if len(fetches) == 0 {
 		return
 	}
-	now, seed := time.Now(), binary.LittleEndian.Uint64(fetches[0].hash[8:])
+	order := holderOrder{kind: kind, now: time.Now(), seed: binary.LittleEndian.Uint64(fetches[0].hash[8:])}
+	if kind == smallGet && len(fetches) == 1 {
+		order.endpoint = c.config.Endpoint
+	}
 	var fanOuts [2]*fanOut
 	if kind == largeGet {
 		current := new(fanOut)
@@ -85,7 +89,7 @@ func (c *Client) advanceFetches(fetches []*fetch, kind getKind, mayBlock bool) {
 	var requests []*getRequest
 	openRequests := map[getSource]*getRequest{}
 	for _, pending := range fetches {
-		source, exists := c.claimNextSource(pending, kind, now, seed)
+		source, exists := c.claimNextSource(pending, order)
 		if !exists {
 			continue
 		}
@@ -110,9 +114,10 @@ func (c *Client) advanceFetches(fetches []*fetch, kind getKind, mayBlock bool) {
 }
 
 // claimNextSource ends a fetch that has no source left. A slow local disk is not worth its cache.
-func (c *Client) claimNextSource(pending *fetch, kind getKind, now time.Time, seed uint64) (source getSource, exists bool) {
+func (c *Client) claimNextSource(pending *fetch, order holderOrder) (source getSource, exists bool) {
+	kind := order.kind
 	isCached := pending.isShared && c.config.DiskCache != nil && c.config.DiskCache.HasBlock(pending.hash) &&
-		c.localGets.getCondition(kind, distanceLocal, now) == peerlatency.Responsive
+		c.localGets.getCondition(kind, distanceLocal, order.now) == peerlatency.Responsive
 	shard := c.lockShard(pending.hash)
 	if isCached && !pending.hasTriedDiskCache && !pending.isFinished {
 		pending.hasTriedDiskCache = true
@@ -120,7 +125,7 @@ func (c *Client) claimNextSource(pending *fetch, kind getKind, now time.Time, se
 		shard.mutex.Unlock()
 		return getSource{kind: sourceDiskCache, name: c.router.self, latency: c.localGets[kind]}, true
 	}
-	next, isExhausted := pending.claimNextHolder(kind, now, seed)
+	next, isExhausted := pending.claimNextHolder(order)
 	shard.mutex.Unlock()
 	if isExhausted {
 		c.finishFetch(pending, nil, nil)
@@ -137,7 +142,7 @@ func (c *Client) claimNextSource(pending *fetch, kind getKind, now time.Time, se
 
 // claimNextHolder returns the best holder that was not asked yet, if any, and
 // whether the fetch should end without the block.
-func (f *fetch) claimNextHolder(kind getKind, now time.Time, seed uint64) (next *route, isExhausted bool) {
+func (f *fetch) claimNextHolder(order holderOrder) (next *route, isExhausted bool) {
 	if f.isFinished {
 		return nil, false
 	}
@@ -156,8 +161,8 @@ func (f *fetch) claimNextHolder(kind getKind, now time.Time, seed uint64) (next 
 		if f.triedSlots&(1<<slot) != 0 {
 			continue
 		}
-		tieBreaker := uint8(rand.NewPCG(seed, uint64(holder)).Uint64())
-		if cost := computeCost(slot, &f.routing.routes[holder], kind, now)<<8 | int(tieBreaker); cost < bestCost {
+		tieBreaker := uint8(rand.NewPCG(order.seed, uint64(holder)).Uint64())
+		if cost := order.computeCost(slot, &f.routing.routes[holder])<<8 | int(tieBreaker); cost < bestCost {
 			bestSlot, bestCost = slot, cost
 		}
 	}
@@ -169,11 +174,23 @@ func (f *fetch) claimNextHolder(kind getKind, now time.Time, seed uint64) (next 
 	return &f.routing.routes[holders[bestSlot]], false
 }
 
+// awakeDuration is about how long the event loop of a peer polls after a reply.
+const awakeDuration = time.Millisecond
+
+// holderOrder ranks the holders for fetches that advance together.
+type holderOrder struct {
+	kind getKind
+	now  time.Time
+	seed uint64
+	// endpoint is set for a lone fetch, whose latency is mostly the wake-ups of its holder.
+	endpoint *transport.Endpoint
+}
+
 // computeCost orders holders: responsive owners, slow owners, other holders,
-// unresponsive nodes. Within each class the nearest is first.
-func computeCost(slot int, candidate *route, kind getKind, now time.Time) int {
+// unresponsive nodes. Within each class the nearest is first, and then one that the log keeps awake.
+func (o holderOrder) computeCost(slot int, candidate *route) int {
 	class := 0
-	switch condition := candidate.gets.getCondition(kind, candidate.distance, now); {
+	switch condition := candidate.gets.getCondition(o.kind, candidate.distance, o.now); {
 	case !candidate.isUp || condition == peerlatency.Stalled:
 		class = 3
 	case slot >= placement.OwnerCount:
@@ -181,7 +198,11 @@ func computeCost(slot int, candidate *route, kind getKind, now time.Time) int {
 	case condition == peerlatency.Slow:
 		class = 1
 	}
-	return class<<8 | int(candidate.distance)
+	cost := class<<8 | int(candidate.distance)<<1
+	if class == 0 && o.endpoint != nil && !o.endpoint.HasRepliedSince(candidate.name, transport.LaneLog, o.now.Add(-awakeDuration)) {
+		cost++
+	}
+	return cost
 }
 
 // finishFetch passes a verified block, or its lack if content is nil, to the

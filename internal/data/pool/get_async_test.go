@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -14,8 +15,10 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
+	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
+	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
@@ -116,5 +119,25 @@ func TestCachedGetCompletesDuringTheCall(t *testing.T) {
 		synctest.Wait()
 		startGets()
 		require.EqualValues(t, 2*len(hashes), doneCount.Load())
+	})
+}
+
+func TestLoneGetPrefersTheOwnerThatTheLogKeepsAwake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		reader, hashes := holders[len(holders)-1], pooltest.ListHashes(f.putBlocks("n0", 1, 20))
+		var askedOwner atomic.Value
+		f.hooks.Store(&storeHooks{beforeSubmit: func(name id.Node) { askedOwner.Store(name) }})
+		method := transport.Method{Code: 0x7fff, Lane: transport.LaneLog, Name: "test.confirm"}
+		for _, awake := range holders[:placement.OwnerCount] {
+			f.GetNode(awake).Endpoint.HandleInline(method, func(_ id.Node, _ []byte, responder transport.Responder) { responder.Reply() })
+			time.Sleep(time.Second)
+			_, err := f.GetNode(reader).Endpoint.Call(f.ctx, awake, method)
+			require.NoError(t, err)
+			for index := range hashes {
+				f.requireAsyncGet(reader, hashes[index:][:1])
+				require.Equal(t, awake, askedOwner.Load())
+			}
+		}
 	})
 }

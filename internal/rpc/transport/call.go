@@ -28,6 +28,19 @@ func (e *Endpoint) StartConnecting(to id.Node, lane Lane) {
 	_, _ = e.getOutbound(route{peer: to, lane: lane}) // It fails only after Close.
 }
 
+// HasRepliedSince reports whether the open connection of lane, if there is one, has delivered a reply of peer after since.
+func (e *Endpoint) HasRepliedSince(peer id.Node, lane Lane, since time.Time) bool {
+	e.mutex.RLock()
+	caller := e.routes[route{peer: peer, lane: lane}]
+	e.mutex.RUnlock()
+	if caller == nil {
+		return false
+	}
+	caller.mutex.Lock()
+	defer caller.mutex.Unlock()
+	return caller.repliedAt.After(since)
+}
+
 func (e *Endpoint) startCall(to id.Node, method Method, done Callback, parts [][]byte) (*outbound, callID, error) {
 	caller, err := e.getOutbound(route{peer: to, lane: method.Lane})
 	if err != nil {

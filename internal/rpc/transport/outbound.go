@@ -32,6 +32,7 @@ type outbound struct {
 	lastCall  callID
 	failure   error
 	failedAt  time.Time
+	repliedAt time.Time
 	idleTimer *time.Timer // Nil for calls to the endpoint itself.
 }
 
@@ -76,6 +77,10 @@ func (o *outbound) addCallback(done Callback, class scheduling.Class) (callID, e
 func (o *outbound) takeCallback(call callID) Callback {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	return o.takeCallbackLocked(call)
+}
+
+func (o *outbound) takeCallbackLocked(call callID) Callback {
 	done := o.callbacks[call]
 	delete(o.callbacks, call)
 	return done
@@ -95,7 +100,10 @@ func (o *outbound) cancelCall(call callID) {
 }
 
 func (o *outbound) handleFrame(header frameHeader, body []byte) {
-	done := o.takeCallback(header.call)
+	o.mutex.Lock()
+	done := o.takeCallbackLocked(header.call)
+	o.repliedAt = time.Now()
+	o.mutex.Unlock()
 	switch {
 	case done == nil: // A pong, or the reply to a canceled call.
 	case header.kind == frameReply:
