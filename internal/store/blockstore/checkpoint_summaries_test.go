@@ -75,3 +75,24 @@ func TestSavedSummariesAreIgnoredAfterALossOrARaiseOfAllStamps(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubCorrectsSummariesThatDifferFromTheIndex(t *testing.T) {
+	config, blocks := makeConfig(vfs.NewMem()), makeBlocks(0, 101)
+	var losses []HashRange
+	config.OnLoss = func(loss HashRange) { losses = append(losses, loss) }
+	store := openStore(t, config)
+	putBlocks(t, store, blocks[1:], 1)
+	requireConsistentCounters(t, store)
+	_, err := store.Scrub(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, losses)
+
+	store.engine.index.stateMutex.Lock()
+	store.engine.index.summaries.addEntry(Entry{Hash: blocks[0].Hash})
+	store.engine.index.stateMutex.Unlock()
+	_, err = store.Scrub(t.Context())
+	require.NoError(t, err)
+	requireConsistentCounters(t, store)
+	require.Len(t, losses, 1)
+	require.True(t, losses[0].contains(blocks[0].Hash))
+}

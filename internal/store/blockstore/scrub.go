@@ -49,7 +49,10 @@ func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result
 				return err
 			}
 		}
-		return e.scrubber.resolveReferences(task, unresolved, &result)
+		if err := e.scrubber.resolveReferences(task, unresolved, &result); err != nil {
+			return err
+		}
+		return e.index.verifySummaries(task)
 	})
 	if err == nil {
 		s.unreadable.scrubbedOverflowCount.Store(overflowCount)

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 )
@@ -31,6 +32,8 @@ func (g *summaryGroup) addDelta(bucketIndex uint64, delta Summary) {
 type summaryTable struct {
 	// loadMutex is held while a group is read, so no caller sees one that is partly loaded.
 	loadMutex sync.Mutex
+	// verifyMutex keeps two scrubs from applying one correction.
+	verifyMutex sync.Mutex
 	// blockIndex.stateMutex guards groups and loadingGroup, the one that is incomplete.
 	groups       [groupCount]*summaryGroup
 	loadingGroup *summaryGroup
@@ -141,27 +144,72 @@ func (x *blockIndex) summarizeBuckets(buckets HashRange, observe func()) (summar
 	return summary, nil
 }
 
-// loadSummaryGroup is called with stateMutex held, and releases it during the
-// scan. The group collects the changes that follow the cursor's snapshot.
+// loadSummaryGroup is called with stateMutex held, and releases it during the scan.
 func (x *blockIndex) loadSummaryGroup(groupIndex uint64) error {
-	first := groupIndex << groupShift
-	cursor, err := x.openCursor(HashRange{first, first | groupMask})
-	if err != nil {
-		return err
-	}
-	group, scanned := new(summaryGroup), new(summaryGroup)
+	group := new(summaryGroup)
 	x.summaries.groups[groupIndex], x.summaries.loadingGroup = group, group
+	defer func() { x.summaries.loadingGroup = nil }()
+	_, err := x.correctSummaryGroup(groupIndex, func() error { return nil })
+	return err
+}
+
+// correctSummaryGroup makes a group equal to the index, and reports whether it differed. It is called with
+// stateMutex held, and releases it during the scan. The group collects the changes that follow the cursor's snapshot.
+func (x *blockIndex) correctSummaryGroup(groupIndex uint64, yield func() error) (hasDiffered bool, err error) {
+	cursor, err := x.openCursor(getGroupRange(groupIndex))
+	if err != nil {
+		return false, err
+	}
+	group := x.summaries.groups[groupIndex]
+	before, scanned := new(*group), new(summaryGroup)
 	x.stateMutex.Unlock()
+	var yieldErr error
 	err = x.consumeCursor(cursor, func(entry indexEntry) bool {
 		if x.packs.isPresent(&entry) {
-			scanned.addDelta(getBucketIndex(GetPrefix(entry.Hash)), SummarizeEntry(entry.Entry))
+			if scanned.addDelta(getBucketIndex(GetPrefix(entry.Hash)), SummarizeEntry(entry.Entry)); scanned.total.Count%scanPageCount == 0 {
+				yieldErr = yield()
+			}
 		}
-		return true
+		return yieldErr == nil
 	})
 	x.stateMutex.Lock()
-	x.summaries.loadingGroup = nil
-	for i, bucket := range &scanned.buckets {
-		group.addDelta(uint64(i), bucket)
+	if err = cmp.Or(err, yieldErr); err != nil || *scanned == *before {
+		return false, err
 	}
-	return err
+	for i := range uint64(bucketsPerGroup) {
+		group.addDelta(i, scanned.buckets[i])
+		group.addDelta(i, before.buckets[i].negate())
+	}
+	return true, nil
+}
+
+func getGroupRange(groupIndex uint64) HashRange {
+	return HashRange{groupIndex << groupShift, groupIndex<<groupShift | groupMask}
+}
+
+// verifySummaries compares the summaries with the index. They outlive the process, and repair
+// takes equal summaries for equal contents, so nothing else would notice an error in them.
+func (x *blockIndex) verifySummaries(task *backgroundTask) error {
+	x.summaries.verifyMutex.Lock()
+	defer x.summaries.verifyMutex.Unlock()
+	for index := range uint64(groupCount) {
+		var hasDiffered bool
+		var err error
+		x.stateMutex.Lock()
+		if group := x.summaries.groups[index]; group != nil && group != x.summaries.loadingGroup {
+			hasDiffered, err = x.correctSummaryGroup(index, task.yield)
+		}
+		if hasDiffered {
+			x.recent[index] = nil
+		}
+		x.stateMutex.Unlock()
+		if err != nil {
+			return err
+		}
+		if hasDiffered {
+			x.config.Logger.Error("corrected summaries that differed from the hash index", "first_byte", index)
+			x.config.OnLoss(getGroupRange(index))
+		}
+	}
+	return nil
 }
