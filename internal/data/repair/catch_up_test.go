@@ -97,3 +97,39 @@ func TestCatchUpFindsADifferenceThatIsOlderThanAllRecentChanges(t *testing.T) {
 		f.requireOnlyOnOwners(old[1:], generation)
 	})
 }
+
+func TestRestartThatMissedATenthOfTheBlocksOnlyScansTheIndex(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const blockCount, entryBytes, maxScanCount = 20_000, 48, 8
+		f, owners, readBytes := newLargeFixture(t, blockCount)
+		disk := f.killNode(owners[0])
+		missed := generateShortBlocks(blockCount, blockCount/10)
+		f.storeBlocks(owners[1], missed, 0)
+		f.storeBlocks(owners[2], missed, 0)
+		f.StartNode(owners[0], disk)
+		readBytes.Store(0)
+		f.waitUntilConverged()
+		t.Logf("the repair read %d bytes of the index", readBytes.Load())
+		require.Less(t, readBytes.Load(), int64(maxScanCount*blockCount*entryBytes))
+		f.requireOnlyOnOwners(missed, 0)
+	})
+}
+
+func TestOneScanListsAdjacentParts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const blockCount, entryBytes = 20_000, 48
+		f, owners, readBytes := newLargeFixture(t, blockCount)
+		missed := generateShortBlocks(blockCount, 100)
+		f.storeBlocks(owners[1], missed, 0)
+		source := f.getService(owners[1])
+		request := compareRequest{Version: source.backlog.getView().table.Version, Range: blockstore.AllHashes}
+		request.Summaries = make([]blockstore.Summary, 1024) // All parts differ.
+		readBytes.Store(0)
+		response, err := source.handleCompare(f.ctx, owners[0], request)
+		require.NoError(t, err)
+		require.Len(t, response.Entries, blockCount+len(missed))
+		require.Less(t, readBytes.Load(), int64(4*blockCount*entryBytes))
+	})
+}

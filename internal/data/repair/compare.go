@@ -21,6 +21,8 @@ const (
 	entriesPerPart   = 32
 	maxPartCount     = 4096
 	maxListedEntries = 32768
+	// The start of a scan and a lookup cost as much as this many scanned entries.
+	entriesPerScanStart, entriesPerLookup = 512, 32
 	// bucketWidthBits is the width of the ranges whose summaries the store keeps in memory.
 	bucketWidthBits = 48
 )
@@ -78,6 +80,9 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 	if err != nil {
 		return err
 	}
+	if response.Entries, err = s.removeStoredEntries(response.Entries, hashes, sumCounts(summaries)); err != nil {
+		return err
+	}
 	var outcome pullOutcome
 	if err := outcome.add(s.pullEntries(ctx, current, source, version, response.sourceState, response.Entries)); err != nil {
 		return err
@@ -95,6 +100,35 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 		}
 	}
 	return outcome.err
+}
+
+// removeStoredEntries replaces the lookups of listed, which is in hash order, by a scan if that reads less.
+// This node has ownCount blocks in hashes, the range of the comparison.
+func (s *Service) removeStoredEntries(listed []stampedHash, hashes blockstore.HashRange, ownCount uint64) (lacking []stampedHash, err error) {
+	if len(listed) == 0 {
+		return nil, nil
+	}
+	span := blockstore.HashRange{First: blockstore.GetPrefix(listed[0].Hash), Last: blockstore.GetPrefix(listed[len(listed)-1].Hash)}
+	scannedCount := float64(ownCount) * float64(span.Last-span.First) / float64(hashes.Last-hashes.First)
+	if ownCount == 0 || scannedCount+entriesPerScanStart > float64(len(listed)*entriesPerLookup) {
+		return listed, nil
+	}
+	err = s.config.Store.Scan(span, func(stored blockstore.Entry) error {
+		for ; len(listed) > 0 && listed[0].Hash.Compare(stored.Hash) <= 0; listed = listed[1:] {
+			if next := listed[0]; next.Hash != stored.Hash || next.Stamp > stored.Stamp || s.config.Store.IsUnreadable(next.Hash) {
+				lacking = append(lacking, next)
+			}
+		}
+		return nil
+	})
+	return append(lacking, listed...), err
+}
+
+func sumCounts(summaries []blockstore.Summary) (count uint64) {
+	for _, summary := range summaries {
+		count += summary.Count
+	}
+	return count
 }
 
 func (s *Service) pullPart(ctx context.Context, current task, source id.Node, part countedRange) error {
@@ -197,6 +231,37 @@ func (s *Service) handleCompare(ctx context.Context, from id.Node, request compa
 	if err != nil {
 		return response, err
 	}
+	var listed []blockstore.HashRange
+	listed, response.Unlisted = selectDifferingParts(request, summaries)
+	// A scan starts with a page of each run of the index, so one serves all parts that are close.
+	maxGap := getScannedGap(summaries) << getPartWidthBits(request.Range, len(summaries))
+	for len(listed) > 0 {
+		count := 1
+		for count < len(listed) && listed[count].First-listed[count-1].Last-1 <= maxGap {
+			count++
+		}
+		parts := listed[:count]
+		if err := s.config.Store.Scan(blockstore.HashRange{First: parts[0].First, Last: parts[count-1].Last}, func(entry blockstore.Entry) error {
+			prefix := blockstore.GetPrefix(entry.Hash)
+			for prefix > parts[0].Last {
+				parts = parts[1:]
+			}
+			if prefix >= parts[0].First {
+				response.Entries = append(response.Entries, stampedHash{Hash: entry.Hash, Stamp: entry.Stamp})
+			}
+			return nil
+		}); err != nil {
+			return response, err
+		}
+		listed = listed[count:]
+	}
+	response.sourceState = s.getSourceState()
+	return response, s.requireTable(ctx, from, request.Version)
+}
+
+// selectDifferingParts returns, in order, the parts whose entries to list and those that the requester must divide.
+func selectDifferingParts(request compareRequest, summaries []blockstore.Summary) (listed []blockstore.HashRange, unlisted []countedRange) {
+	var listedCount uint64
 	for index, local := range summaries {
 		remote, part := request.Summaries[index], getPart(request.Range, len(summaries), index)
 		if local == remote || local.Count == 0 {
@@ -205,17 +270,17 @@ func (s *Service) handleCompare(ctx context.Context, from id.Node, request compa
 		// Dividing gains nothing if nearly all smaller parts would differ too.
 		differenceCount := max(local.Count, remote.Count) - min(local.Count, remote.Count)
 		isDense := local.Count <= (differenceCount+2)*entriesPerPart
-		if part.First != part.Last && (!isDense || uint64(len(response.Entries))+local.Count > maxListedEntries) {
-			response.Unlisted = append(response.Unlisted, countedRange{Range: part, BlockCount: local.Count})
-			continue
-		}
-		if err := s.config.Store.Scan(part, func(entry blockstore.Entry) error {
-			response.Entries = append(response.Entries, stampedHash{Hash: entry.Hash, Stamp: entry.Stamp})
-			return nil
-		}); err != nil {
-			return response, err
+		if part.First != part.Last && (!isDense || listedCount+local.Count > maxListedEntries) {
+			unlisted = append(unlisted, countedRange{Range: part, BlockCount: local.Count})
+		} else {
+			listed, listedCount = append(listed, part), listedCount+local.Count
 		}
 	}
-	response.sourceState = s.getSourceState()
-	return response, s.requireTable(ctx, from, request.Version)
+	return listed, unlisted
+}
+
+// getScannedGap returns the number of parts that hold about entriesPerScanStart entries.
+func getScannedGap(summaries []blockstore.Summary) uint64 {
+	partCount := uint64(len(summaries))
+	return min(entriesPerScanStart*partCount/max(sumCounts(summaries), 1), partCount-1)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
@@ -52,8 +53,8 @@ func (s *Service) scrubStore(ctx context.Context, scrub scrubFunc) (blockstore.S
 	s.runningScrubCount.Add(1)
 	defer s.runningScrubCount.Add(-1)
 	result, err := scrub(ctx)
-	if err == nil {
-		s.hasUnscrubbedLoss.Store(false)
+	if err == nil && s.hasUnscrubbedLoss.Swap(false) {
+		notify.Send(s.needsNewSerial) // Until then, a restart would repeat the scrub.
 	}
 	if err == nil && s.config.ScrubLog != nil {
 		err = s.config.ScrubLog(ctx)
