@@ -29,7 +29,7 @@ which made 39,500 to 53,200 reads/s for 159 to 172 µs each.
 | The same, with a goroutine per three reads | 0.74 | 0.95 |
 | **The same, with a goroutine per read and per completion** | 0.87, 0.84 | 1.03, 0.98 |
 
-No variant had both the rate and the CPU. A node with 16 cores uses the last row above 8,000 misses/s, and the second otherwise. On four cores the loop alone made 0.8 to 1.25 times the rate of 0.1.0, for 0.5 to 0.9 times the CPU.
+No variant had both the rate and the CPU. A node with 16 cores used the last row above 8,000 misses/s, until [assistants](read-assistants.md) replaced it. On four cores the loop alone made 0.8 to 1.25 times the rate of 0.1.0, for 0.5 to 0.9 times the CPU.
 
 ## What gained nothing
 

@@ -135,6 +135,22 @@ other machines, gave 46 and 15.
 With two of five nodes paused during a scan, the longest read was 51 to 69 ms, against 43 to 84 ms before. On a slow link a hedge now
 waits until the other replies of up to two batches have arrived.
 
+## Scans against the disk, and at 100 nodes
+
+With [this method](confirmed-read-latency.md#method), a scan ran at 1,264 MiB/s, or 64% of the disk's 1,964. It reads 1.28 bytes per byte, so the disk
+was at 82%, and the floor for five nodes on one disk is 1,530. Only the grouping of puts described above can raise that floor.
+[Assistants](read-assistants.md) in place of parallel mode gave 1,250, and a single loop for the misses 1,231.
+
+On tmpfs, 1 MiB reads at depth 1 ran at 632 MiB/s with 10 processes and 463 with 100, all on 32 cores. The reader's CPU time rose from 4.9 to 5.5 ms per MiB.
+The 17 against 55 MiB/s at 400 machines were measured beside a read-back that saturated them, and were not repeated.
+
+| Requests per MiB, from a model with random owners | 10 nodes | 100 | 400 |
+| --- | --- | --- | --- |
+| One order of the nodes per batch, as built | 4 | 13 | 27 |
+| A greedy set cover | 4 | 11 | 20 |
+
+At about 35 µs per request, the set cover would save 4% of the reader's CPU time at 400 nodes, before its own cost. It was not built.
+
 ## Open
 
 - A miss in the hash index was still a blocking buffered read. [one-read-path.md](one-read-path.md) continues from here.

@@ -38,4 +38,25 @@ The first version waited for the length that `FITRIM` returns. XFS returns the l
 
 The target of 30,000 discards in 3 s is missed: on a loop device they take 30,000 commit latencies. XFS that is mounted by hand with `discard` still stalls there.
 
+## The floor of a loop device
+
+Two throwaway servers measured what an early reply would gain, on a quiet machine with a real disk. One run each. XFS deleted 10,000 of 20,000 files beside the same writer.
+
+| Server | p50 of a discard, µs | 30,000, extrapolated | Longest commit on XFS |
+| --- | --- | --- | --- |
+| As built | 569 | 18 s | |
+| Replies, and then commits | 216 | 7.2 s | 266 ms |
+| Replies, and does nothing (with a faster event loop) | 93 | 3.0 s | 74 ms |
+| As built, through the NBD socket at depth 32 | | 1.2 s | |
+
+So the goals of 3 s and 100 ms equal the cost of the loop driver and FUSE alone, and no server that commits first can reach them. One that replies first must tell a discard from write-zeroes:
+
+| Option | Why not |
+| --- | --- |
+| Refuse `ZERO_RANGE` once, after which the loop driver should send no write-zeroes (not tried) | Zeroing then writes every byte, which slows the import of a sparse image. A fenced writer would also acknowledge discards. |
+| Switch the queue to write-back during a burst of discards | Device mapper copies the cache mode only when it loads a table, so LVM and dm-crypt would send no flush. |
+| Refuse discards during a burst | Their space would never return, and XFS reports no error. |
+
+Kernel NBD passes discards on concurrently, like the socket. It cannot be timed in the emulated guest.
+
 **Tests.** `TestDriverTrimsXFSInsteadOfTheLog` and `TestDriverTrimsWhatAnEarlierMountHasLeft`.

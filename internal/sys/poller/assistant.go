@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// assistantCount workers wait for events beside the leader while misses are frequent. More gain little. See journal/one-read-path.md.
+	// assistantCount workers wait for events beside the leader while misses are frequent. More gain little. See journal/read-assistants.md.
 	assistantCount = 3
 	// maxAssistantSleep is the longest time for which a blocked assistant delays the tasks that it has deferred.
 	maxAssistantSleep = time.Millisecond
