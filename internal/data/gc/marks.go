@@ -29,8 +29,47 @@ func isSameBlock(a, b mark) bool { return a>>1 == b>>1 }
 
 // sortMarks sorts in place and keeps one mark per block, the live one if there is one.
 func sortMarks(marks []mark) []mark {
-	slices.Sort(marks)
+	if len(marks) >= minRadixSortCount {
+		sortByTopBits(marks)
+	} else {
+		slices.Sort(marks)
+	}
 	return slices.CompactFunc(marks, isSameBlock)
+}
+
+const (
+	minRadixSortCount = 1 << 12
+	// An even number of passes ends in the input.
+	radixBits, radixPassCount = 8, 4
+	radixSortedShift          = 64 - radixBits*radixPassCount
+)
+
+// sortByTopBits is a radix sort of the top 32 bits, in which few hashes agree, and a comparison sort of those that do.
+func sortByTopBits(marks []mark) {
+	source, target := marks, make([]mark, len(marks))
+	for shift := radixSortedShift; shift < 64; shift += radixBits {
+		var offsets [1 << radixBits]int
+		for _, m := range source {
+			offsets[uint8(m>>shift)]++
+		}
+		for digit, start := 0, 0; digit < len(offsets); digit++ {
+			offsets[digit], start = start, start+offsets[digit]
+		}
+		for _, m := range source {
+			digit := uint8(m >> shift)
+			target[offsets[digit]] = m
+			offsets[digit]++
+		}
+		source, target = target, source
+	}
+	for start, end := 0, 1; start < len(marks); start, end = end, end+1 {
+		for end < len(marks) && marks[end]>>radixSortedShift == marks[start]>>radixSortedShift {
+			end++
+		}
+		if end-start > 1 {
+			slices.Sort(marks[start:end])
+		}
+	}
 }
 
 // markEncoder encodes ascending marks as varint differences, for messages and for spool files.

@@ -14,8 +14,8 @@ import (
 const (
 	// spoolBufferCount marks take 8 MiB. A node with fewer marks writes no file.
 	spoolBufferCount = 1 << 20
-	// mergeFanIn runs of one level are merged into one, which removes their duplicates.
-	mergeFanIn = 16
+	// mergeFanIn runs of one level are merged into one, which removes their duplicates. Two levels hold 4 billion marks.
+	mergeFanIn = 64
 	markBytes  = 8
 )
 

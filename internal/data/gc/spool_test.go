@@ -137,3 +137,16 @@ func BenchmarkSpool(b *testing.B) {
 	}))
 	require.Equal(b, b.N, count)
 }
+
+func TestRadixSortEqualsComparisonSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, mask := range []mark{1<<64 - 1, 0xff0000ff_0000ffff, 0xffff} {
+		marks := make([]mark, 2*minRadixSortCount)
+		for i := range marks {
+			marks[i] = mark(random.Uint64()) & mask
+		}
+		expected := slices.Sorted(slices.Values(marks))
+		sortByTopBits(marks)
+		require.Equal(t, expected, marks)
+	}
+}
