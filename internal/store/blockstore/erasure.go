@@ -13,8 +13,14 @@ import (
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
-// maxPendingExtentCount extents, 8 MiB, and those of one more pack share a checkpoint.
-const maxPendingExtentCount = 1 << 20
+const (
+	// maxPendingExtentCount extents, 8 MiB, and those of one more pack share a checkpoint.
+	maxPendingExtentCount = 1 << 20
+	// maxBatchCopyCount offsets of referenced records take 64 MiB.
+	maxBatchCopyCount = 1 << 24
+	// A lookup in the index costs about as much time as scannedEntriesPerLookup entries of a scan.
+	scannedEntriesPerLookup = 100
+)
 
 var zeroBytes [maxPayloadSize]byte
 
@@ -58,10 +64,34 @@ func (r *eraser) eraseGarbage(task *backgroundTask) error {
 	usages := r.index.listPackUsage()
 	r.checkpoints.barrier.Unlock()
 	usages = slices.DeleteFunc(usages, packUsage.isErased)
+	for remaining := usages; len(remaining) > 0; {
+		count := countPacksPerBatch(remaining)
+		if err := r.erasePacks(task, remaining[:count]); err != nil {
+			return err
+		}
+		remaining = remaining[count:]
+	}
+	return r.rewriteRemainingPacks(task, usages)
+}
+
+func countPacksPerBatch(usages []packUsage) (count int) {
+	for copyCount := uint64(0); count < len(usages); count++ {
+		if copyCount += usages[count].live.BlockCount; copyCount > maxBatchCopyCount && count > 0 {
+			break
+		}
+	}
+	return count
+}
+
+func (r *eraser) erasePacks(task *backgroundTask, usages []packUsage) error {
+	referenced, err := r.listReferencedOffsets(task, usages)
+	if err != nil {
+		return err
+	}
 	var pending []packErasure
 	var extentCount int
 	for index, usage := range usages {
-		extents, isComplete, err := r.findGarbage(task, usage)
+		extents, isComplete, err := r.findGarbage(task, usage, referenced[usage.pack.id])
 		if err != nil {
 			return err
 		}
@@ -75,14 +105,46 @@ func (r *eraser) eraseGarbage(task *backgroundTask) error {
 			pending, extentCount = nil, 0
 		}
 	}
-	return r.rewriteRemainingPacks(task, usages)
+	return nil
+}
+
+// listReferencedOffsets scans the index for the records that need no lookup, unless their lookups cost less. The offsets ascend.
+func (r *eraser) listReferencedOffsets(task *backgroundTask, usages []packUsage) (map[packID][]uint32, error) {
+	var selectedCount, totalCount uint64
+	for _, usage := range usages {
+		selectedCount += usage.live.BlockCount
+	}
+	for _, usage := range r.index.listPackUsage() {
+		totalCount += usage.live.BlockCount
+	}
+	if selectedCount*scannedEntriesPerLookup <= totalCount {
+		return nil, nil
+	}
+	offsets := make(map[packID][]uint32, len(usages))
+	for _, usage := range usages {
+		offsets[usage.pack.id] = make([]uint32, 0, usage.live.BlockCount)
+	}
+	err := r.index.visitPages(task, AllHashes, func(entries []indexEntry) error {
+		for i := range entries {
+			if known, isSelected := offsets[entries[i].location.pack]; isSelected && len(known) < cap(known) {
+				offsets[entries[i].location.pack] = append(known, entries[i].location.offset)
+			}
+		}
+		return nil
+	})
+	for _, known := range offsets {
+		if slices.Sort(known); err == nil {
+			err = task.yield()
+		}
+	}
+	return offsets, err
 }
 
 // isErased relies on the garbage of a pack never shrinking while an engine runs.
 func (u packUsage) isErased() bool { return u.garbageBytes <= u.pack.erasedGarbageBytes.Load() }
 
 // findGarbage reports whether every byte of the pack belongs to a record with an intact header.
-func (r *eraser) findGarbage(task *backgroundTask, usage packUsage) (extents []extent, isComplete bool, err error) {
+func (r *eraser) findGarbage(task *backgroundTask, usage packUsage, referencedOffsets []uint32) (extents []extent, isComplete bool, err error) {
 	p := usage.pack
 	if _, isTruncated := r.packs.truncatedSizes[p.id]; isTruncated || r.packs.skippedSectors[p] != 0 {
 		return nil, false, nil
@@ -93,7 +155,10 @@ func (r *eraser) findGarbage(task *backgroundTask, usage packUsage) (extents []e
 			for i := range records {
 				scannedBytes += uint64(records[i].getSize())
 			}
-			records = slices.DeleteFunc(records, scannedRecord.hasOnlyZeros)
+			records = slices.DeleteFunc(records, func(scanned scannedRecord) bool {
+				_, isReferenced := slices.BinarySearch(referencedOffsets, scanned.location.offset)
+				return isReferenced || scanned.hasOnlyZeros()
+			})
 			entries, err := r.index.findReferencing(records)
 			for i := range entries {
 				if !entries[i].exists() {

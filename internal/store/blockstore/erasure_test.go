@@ -216,3 +216,18 @@ func TestDamagedPackNeedsNoIndexScanWhileItsReferencedHeadersAreIntact(t *testin
 	require.ErrorIs(t, store.Verify(blocks[1].Hash), ErrNotFound)
 	require.NoError(t, checkBlocks(store, blocks[2:], 1))
 }
+
+func TestErasureLooksUpOnlyTheDeletedRecords(t *testing.T) {
+	const blockCount = 30_000
+	var injector faultInjector
+	store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()))), makeTinyBlocks(0, blockCount)
+	require.NoError(t, store.Put(t.Context(), blocks, 1, PutOptions{}))
+	require.NoError(t, store.engine.checkpoints.writeCheckpoint(t.Context().Err))
+	for index := 0; index < blockCount; index += 1000 {
+		dropBlocks(t, store, blocks[index:][:1], 1)
+	}
+	readCount := countReads(&injector, ".segment")
+	require.NoError(t, store.EraseGarbage(t.Context()))
+	require.Less(t, readCount.Load(), int64(blockCount/100))
+	require.EqualValues(t, blockCount/1000*len(blocks[0].Encoded), readCounter(store.metrics.erasedBytes))
+}
