@@ -23,9 +23,9 @@ var errSpoolClosed = fmt.Errorf("%w: the marks were deleted", errInterrupted)
 
 // spool is a set of marks in bounded memory: an external merge sort.
 type spool struct {
-	fs          vfs.FS
-	directory   string
-	bufferCount int
+	fs                 vfs.FS
+	directory          string
+	bufferCount, fanIn int
 	// mayNarrow lets the spool shorten hashRange if it cannot write a run.
 	mayNarrow bool
 
@@ -41,7 +41,7 @@ type spool struct {
 }
 
 func newSpool(fs vfs.FS, directory string) *spool {
-	return &spool{fs: fs, directory: directory, bufferCount: spoolBufferCount, hashRange: blockstore.AllHashes}
+	return &spool{fs: fs, directory: directory, bufferCount: spoolBufferCount, fanIn: mergeFanIn, hashRange: blockstore.AllHashes}
 }
 
 // addEncoded adds the output of a markEncoder.
@@ -79,8 +79,8 @@ func (s *spool) spillBuffer() error {
 		return nil
 	}
 	level, keptCount := 0, len(s.runs)
-	for keptCount >= mergeFanIn-1 && s.runs[keptCount-(mergeFanIn-1)].level == level {
-		level, keptCount = level+1, keptCount-(mergeFanIn-1)
+	for keptCount >= s.fanIn-1 && s.runs[keptCount-(s.fanIn-1)].level == level {
+		level, keptCount = level+1, keptCount-(s.fanIn-1)
 	}
 	s.fileCount++
 	output := spoolRun{path: s.fs.PathJoin(s.directory, fmt.Sprintf("%06d.marks", s.fileCount)), level: level}

@@ -50,7 +50,7 @@ func TestSpoolReturnsSortedUnion(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fs, random := vfs.NewMem(), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		s := newSpool(fs, "/marks")
-		s.bufferCount = rapid.IntRange(2, 32).Draw(t, "bufferCount")
+		s.bufferCount, s.fanIn = rapid.IntRange(2, 32).Draw(t, "bufferCount"), 16
 		limit := rapid.SampledFrom([]uint64{4, 300, 1<<64 - 1}).Draw(t, "limit")
 		var all []mark
 		for range rapid.IntRange(0, 40).Draw(t, "batchCount") {
@@ -58,7 +58,7 @@ func TestSpoolReturnsSortedUnion(t *testing.T) {
 			all = append(all, batch...)
 			require.NoError(t, s.addEncoded(encodeMarks(batch)))
 			require.Less(t, len(s.buffer), s.bufferCount)
-			require.Less(t, len(s.runs), 3*mergeFanIn)
+			require.Less(t, len(s.runs), 3*s.fanIn)
 		}
 		actual, err := readSpool(s)
 		require.NoError(t, err)
