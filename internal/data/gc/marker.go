@@ -23,8 +23,9 @@ const (
 	// The marks of a batch are sorted and sent together. Its size grows with the cluster, so that a message keeps about
 	// 5,000 marks and a node's messages depend only on its own share. One holder's part fits in a message.
 	minBatchCount, batchCountPerNode = 1 << 18, 1 << 10
-	// marksPerQuantum gives a worker a million marks per second at the floor of its class.
-	marksPerQuantum  = scheduling.QuantumBytes / 8
+	// marksPerQuantum charges 1 µs of a scheduling.Task per mark, which is what the walk and the five holders need together.
+	// Holders do not wait for their own schedulers, because the slowest one would delay every worker.
+	marksPerQuantum  = scheduling.QuantumBytes / 128
 	maxParallelSends = 16
 )
 
