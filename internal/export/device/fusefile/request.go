@@ -7,6 +7,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/export/blockio"
+	"github.com/varve-storage/varve/internal/sys/poller"
 )
 
 // fallocateOperations has the two modes that the loop driver uses.
@@ -49,8 +50,17 @@ func (r *request) SendResult(payload []byte, err error) {
 		r.sendError(unix.EIO)
 	case r.Operation == blockio.OperationWrite:
 		r.server.confirmations.addWrite(r)
+	case len(payload) > 0 && r.server.queue.CountActiveRequests() >= maxInlineDepth:
+		// A confirmation completes many reads on the reader of a log connection, where commits would wait for their replies.
+		if isDeferred := poller.Defer(func() { r.sendPayload(payload) }); !isDeferred {
+			r.sendPayload(payload)
+		}
 	default:
-		r.server.sendReply(r.id, payload, 0)
-		r.ReleasePayload(true)
+		r.sendPayload(payload)
 	}
+}
+
+func (r *request) sendPayload(payload []byte) {
+	r.server.sendReply(r.id, payload, 0)
+	r.ReleasePayload(true)
 }
