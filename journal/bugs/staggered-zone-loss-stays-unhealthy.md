@@ -13,6 +13,8 @@ but had not timed out. Only suspended nodes got successors, so three of them loo
 - the timeout of one node halves that of the others, so a zone is replaced by one table instead of ten; and
 - the status says when three contemporaries are down, and names the remedy.
 
+The same node processes were then healthy 49 s after the last kill, with a down timeout of 30 s.
+
 | Rejected | Why |
 | --- | --- |
 | Give no new slot to a node that is down | It does not help when the next node dies after it got the slot. |
