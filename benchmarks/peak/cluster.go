@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/service/client"
@@ -114,7 +115,18 @@ func (r *run) startCluster(ctx context.Context) error {
 			r.otherNodes = append(r.otherNodes, node)
 		}
 	}
-	return nil
+	// The first comparison of all partitions takes a third of the CPU time of a run at 1x.
+	return r.waitUntilHealthy(ctx)
+}
+
+func (r *run) waitUntilHealthy(ctx context.Context) (err error) {
+	for ; err == nil; err = retry.Sleep(ctx, time.Second) {
+		status, err := r.cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
+		if err != nil || status.Healthy && status.PendingPartitionCount == 0 {
+			return err
+		}
+	}
+	return err
 }
 
 // newSampler adds the kernel's count of written bytes, which includes indexes and the catalog. It is 0 on tmpfs.

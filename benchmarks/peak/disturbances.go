@@ -143,12 +143,8 @@ func (r *run) repairNode(ctx context.Context) error {
 	if err := r.environment.StartNode(ctx, node.Name, devcluster.Launcher{Executable: r.binaryPath}); err != nil {
 		return err
 	}
-	err := r.beginDisturbance(ctx)
-	for ; err == nil; err = retry.Sleep(ctx, time.Second) {
-		status, err := r.cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
-		if err != nil || status.Healthy && status.PendingPartitionCount == 0 {
-			return err
-		}
+	if err := r.beginDisturbance(ctx); err != nil {
+		return err
 	}
-	return err
+	return r.waitUntilHealthy(ctx)
 }

@@ -100,7 +100,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&o.machineIndex, "index", 0, "separate machines: index of this one in --addresses")
 	flags.StringVar(&o.clusterDirectory, "cluster-dir", "", "separate machines: output directory of varve cluster init")
 	flags.Int64Var(&o.startUnixTime, "start-at", 0, "separate machines: Unix time at which the first nodes start")
-	flags.DurationVar(&o.setupTime, "setup-time", 20*time.Second, "separate machines: time to start a cluster and attach its volumes")
+	flags.DurationVar(&o.setupTime, "setup-time", time.Minute, "separate machines: time for a new cluster to become healthy and attach its volumes")
 	command.MarkFlagsRequiredTogether("addresses", "index", "cluster-dir", "start-at")
 	command.AddCommand(&cobra.Command{
 		Use: "report DIRECTORY...", Short: "Merge the records of all machines and print the figures", Args: cobra.MinimumNArgs(1),

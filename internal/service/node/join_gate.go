@@ -16,6 +16,9 @@ const joinMarkerName = "joining"
 // joinCheckDelayPerNode times the node count separates the statuses of a new node, each of which queries every node.
 const joinCheckDelayPerNode = 50 * time.Millisecond
 
+// maxJoinCheckBackoff limits the additional delay, which is a quarter of the time that the node has waited.
+const maxJoinCheckBackoff = 5 * time.Second
+
 // openJoinGate keeps /readyz failing on a node that started without blocks, until it has seen the cluster healthy or empty once.
 // Automation that replaces machines waits for the new one before it ends the next. Nothing in the cluster reads /readyz.
 func (p *process) openJoinGate() error {
@@ -40,7 +43,7 @@ func (p *process) startJoinGate() {
 		return
 	}
 	p.startTask("join gate", func(ctx context.Context) error {
-		for delay := joinCheckDelayPerNode; ; {
+		for startTime, delay := time.Now(), joinCheckDelayPerNode; ; {
 			if err := retry.Sleep(ctx, delay); err != nil {
 				return err
 			}
@@ -52,7 +55,7 @@ func (p *process) startJoinGate() {
 				return nil
 			}
 			p.joinProblem.Store(&status.Problems[0])
-			delay = time.Duration(len(observed.nodes)) * joinCheckDelayPerNode
+			delay = time.Duration(len(observed.nodes))*joinCheckDelayPerNode + min(time.Since(startTime)/4, maxJoinCheckBackoff)
 		}
 	})
 }
