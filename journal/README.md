@@ -28,6 +28,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Node transport: frames over TLS, on one port](transport.md).
 - [One scheduler per node](scheduler.md).
 - [Background work and commit latency](background-work.md).
+- [The shared rate follows a budget for slow commits](latency-budget.md).
 - [Puts under the scheduler](put-flow-control.md).
 - [One memory budget per node](memory-budget.md).
 - [Overload of the control plane](overload.md).
@@ -41,6 +42,8 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Write once](write-once.md).
 - [Read path: roofline, direct first misses and readahead](read-path.md).
 - [One read path](one-read-path.md).
+- [The latency of a confirmed read](confirmed-read-latency.md).
+- [Threads for frequent misses](read-assistants.md).
 - [The options of a get are a parameter](get-options.md).
 - [A cache on the writer's disk](disk-cache.md).
 - [The heat map](heat-map.md).
@@ -57,6 +60,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Small publishes, idle memory and lookups in the time index](index-small-publishes.md).
 - [Expiring a range of history](history-expiry.md).
 - [Finding the onset of encryption](anomaly-detection.md).
+- [Scheduled snapshots](scheduled-snapshots.md).
 - [Space and load per volume](volume-usage.md).
 
 ## Pool, repair and collection
@@ -72,6 +76,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Counting copies after 0.1.0, and across restarts](recount.md).
 - [Delisting a holder that may have the last copy](last-copies.md).
 - [Corrupt copies that return](older-disks.md).
+- [A restart or crash costs what it changed](cost-of-restarts.md).
 - [Garbage collection: sessions, exact marks, no resumable state](garbage-collection.md).
 - [When a collection starts](collection-start.md).
 - [Space reservation](space-reservation.md).
@@ -91,6 +96,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Restarting a voter whose disk may be old](voter-restart.md).
 - [Counting processes instead of addresses](node-identity.md).
 - [Following the membership](endpoints.md).
+- [Client-only nodes](client-only-nodes.md).
 - [The cluster version](cluster-version.md). **Partly reversed** by [Cluster version 3](cluster-version-3.md).
 - [Cluster version 3 refuses nodes of version 1](cluster-version-3.md).
 
@@ -103,6 +109,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Owners of volumes after a catalog restore](restore-ownership.md). **Reversed** by [Ownership is recorded](handover-records.md).
 - [A standby follows published roots](standby.md).
 - [A promotion renames the source's volume](standby-promotion.md).
+- [A switch-over is a move that advances the standby first](switch-over.md).
 
 ## Interfaces and operations
 
@@ -126,6 +133,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [The baseline commit](baseline.md).
 - [Load generator: pacing, verification and merging](load-generator.md).
 - [A benchmark for peak load](peak-benchmark.md).
+- [The commit lane on separate machines](separate-machines.md).
 - [Scale: from 10 to 1,000 machines](scale.md).
 - [Databases that were slower than on 0.1.0](database-regressions.md).
 - [The cost of the safety fixes](cost-of-safety-fixes.md).
