@@ -113,8 +113,15 @@ func (g *Gateway) runOnShards(
 // StoreBlocks returns once each block has three synced copies in this cluster with a GC
 // stamp of at least generation. It pulls the blocks that the cluster lacks under moveID.
 func (g *Gateway) StoreBlocks(ctx context.Context, moveID id.Move, priority Priority, generation id.Generation, hashes []block.Hash) (StoreResult, error) {
+	return g.StorePaced(ctx, moveID, priority, generation, 0, hashes)
+}
+
+// StorePaced is StoreBlocks whose puts wait up to putDelay to share messages and syncs.
+func (g *Gateway) StorePaced(
+	ctx context.Context, moveID id.Move, priority Priority, generation id.Generation, putDelay time.Duration, hashes []block.Hash,
+) (StoreResult, error) {
 	var skippedCount, pulledBytes atomic.Uint64
-	request := pullRequest{Move: moveID, Priority: priority, Generation: generation, Hashes: hashes}
+	request := pullRequest{Move: moveID, Priority: priority, Generation: generation, PutDelay: putDelay, Hashes: hashes}
 	err := g.runOnShards(ctx, request, maxHashesPerStore, func(ctx context.Context, peer registry.Peer, part pullRequest, _ []int) error {
 		result, err := callShard[StoreResult](ctx, g, peer, part.Shard, storeMethod, part)
 		skippedCount.Add(result.SkippedCount)

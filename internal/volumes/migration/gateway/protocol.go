@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/data/timeindex"
@@ -63,6 +65,8 @@ type pullRequest struct {
 	IsForwarded bool `cbor:",omitempty"`
 	// IsLocalMiss means that the requester has just searched the pool.
 	IsLocalMiss bool `cbor:",omitempty"`
+	// PutDelay is how long the put of a pulled block may wait to share messages and syncs.
+	PutDelay time.Duration `cbor:",omitempty"`
 	// Generation is the least GC stamp that a store leaves on the blocks.
 	Generation id.Generation `cbor:",omitempty"`
 }

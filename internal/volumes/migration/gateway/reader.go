@@ -32,6 +32,7 @@ type Reader struct {
 	usesAllMoves bool
 	priority     Priority
 	isForwarded  bool
+	putDelay     time.Duration
 }
 
 // OpenReader returns the reader of a root with imports. In its gets,
@@ -42,6 +43,12 @@ func (g *Gateway) OpenReader(imports []id.Move, priority Priority) Reader {
 
 // OpenClusterReader returns the reader of blocks of any root. It reads through all moves that are hydrating at the time.
 func (g *Gateway) OpenClusterReader() Reader { return Reader{gateway: g, usesAllMoves: true} }
+
+// WithPutDelay returns a reader whose pulled blocks wait up to putDelay to share the messages and syncs of their puts. That delays no get.
+func (r Reader) WithPutDelay(putDelay time.Duration) Reader {
+	r.putDelay = putDelay
+	return r
+}
 
 func (r Reader) listImports(ctx context.Context) (imports []id.Move, err error) {
 	if !r.usesAllMoves {
@@ -141,7 +148,7 @@ func (r Reader) pullRemaining(ctx context.Context, call *readCall, isBackground 
 // pullBlocks delivers the blocks that the source of moveID has.
 func (r Reader) pullBlocks(ctx context.Context, moveID id.Move, hashes []block.Hash, isBackground bool, deliver func(int, []byte)) error {
 	g := r.gateway
-	request := pullRequest{Move: moveID, Priority: r.priority, Hashes: hashes, IsForwarded: r.isForwarded, IsLocalMiss: true}
+	request := pullRequest{Move: moveID, Priority: r.priority, Hashes: hashes, IsForwarded: r.isForwarded, IsLocalMiss: true, PutDelay: r.putDelay}
 	if isBackground && r.priority == PriorityDemand {
 		request.Priority = PriorityIndex
 	}

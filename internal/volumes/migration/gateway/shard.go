@@ -23,8 +23,9 @@ const (
 // fetch is the attempt to obtain one block. It is registered from before the pool is
 // checked until the block is stored, so that the block crosses the link once.
 type fetch struct {
-	hash block.Hash
-	move id.Move
+	hash     block.Hash
+	move     id.Move
+	putDelay time.Duration
 	// The shard's mutex guards priority and isQueued.
 	priority Priority
 	isQueued bool
@@ -109,7 +110,7 @@ func (s *shard) claimFetches(request pullRequest, hashes []block.Hash) (fetches,
 			fetches = append(fetches, existing)
 			continue
 		}
-		added := &fetch{hash: hash, move: request.Move, priority: request.Priority, received: make(chan struct{}), finished: make(chan struct{})}
+		added := &fetch{hash: hash, move: request.Move, putDelay: request.PutDelay, priority: request.Priority, received: make(chan struct{}), finished: make(chan struct{})}
 		if existing == nil {
 			s.fetches[hash] = added
 		}

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/block"
@@ -11,6 +13,8 @@ import (
 const (
 	// putDelay collects the replies of a shard into one put, which costs each holder one sync.
 	putDelay = 40 * time.Millisecond
+	// maxPacedBytes keeps the puts that wait from stopping the pulls.
+	maxPacedBytes = maxUnstoredBytes * 3 / 4
 	// recentHashCount hashes last a shard at least 200 ms, far longer than a read takes from its miss to the shard.
 	recentHashCount = 4096
 )
@@ -20,6 +24,13 @@ type pendingPut struct {
 	blocks    []block.Block
 	fetches   []*fetch
 	byteCount int
+}
+
+func (p *pendingPut) getMaxDelay() time.Duration {
+	if len(p.fetches) == 0 {
+		return 0
+	}
+	return slices.MinFunc(p.fetches, func(a, b *fetch) int { return cmp.Compare(a.putDelay, b.putDelay) }).putDelay
 }
 
 // putQueue has the received blocks of either the deferrable priorities or the others.
@@ -84,9 +95,13 @@ func (s *shard) runPendingPut(queue *putQueue, flow *scheduling.Flow) {
 	s.mutex.Lock()
 	put := queue.next
 	queue.next = nil
+	options := pool.PutOptions{Flow: flow}
+	if delay := put.getMaxDelay(); delay > 0 && queue.unstoredBytes < maxPacedBytes {
+		options = pool.PutOptions{Flow: s.hydrationFlow, IsCharged: true, MaxDelay: delay} // Only a deferrable class shares messages.
+	}
 	s.mutex.Unlock()
 
-	generation, err := s.config.Pool.Put(s.lifetime, put.blocks, pool.PutOptions{Flow: flow})
+	generation, err := s.config.Pool.Put(s.lifetime, put.blocks, options)
 	for _, pending := range put.fetches {
 		pending.isStored, pending.generation = err == nil && pending.encoded != nil, generation
 	}

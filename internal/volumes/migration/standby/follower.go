@@ -43,6 +43,8 @@ type follower struct {
 	failureCount, requestCount int
 	// writerKey is that of the last headResponse.
 	writerKey uint64
+	// putDelay paces the puts of the current attempt in this cluster.
+	putDelay time.Duration
 	// progressTime is when an attempt last stored a batch or a head.
 	progressTime time.Time
 }
@@ -115,6 +117,7 @@ func (f *follower) advanceHead(ctx context.Context, current catalog.Record[progr
 	if f.isFast {
 		request.PutDelay = f.getSchedule().getPutDelay()
 	}
+	f.putDelay = request.PutDelay / 2
 	f.requestCount++
 	hasUpkeep := request.NeedsPin || request.ReleasesPin || f.requestCount%upkeepInterval == 0
 	if hasUpkeep {

@@ -26,7 +26,7 @@ func newSchedule(standbyCount int) schedule {
 	return schedule{interval: max(minPollInterval, time.Duration(phaseCount-1)*phaseSpacing), phaseCount: uint64(phaseCount)}
 }
 
-// getPutDelay returns the part of the lag that a cluster may spend on sharing messages.
+// getPutDelay returns the part of the lag that the source may spend on sharing messages. The standby spends half as much.
 func (s schedule) getPutDelay() time.Duration { return s.interval / 3 }
 
 // computePause returns the time from a request at start to the next one. writerKey selects the phase.

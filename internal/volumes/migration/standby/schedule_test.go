@@ -55,7 +55,7 @@ func TestHeadsOfManyVolumesShareSyncs(t *testing.T) {
 			})
 		}
 		time.Sleep(5 * minPollInterval)
-		initialCount := f.source.syncCount.Load()
+		initialCount, initialStandbyCount := f.source.syncCount.Load(), f.standby.syncCount.Load()
 		for start := time.Now(); time.Since(start) < intervalCount*minPollInterval; time.Sleep(50 * time.Millisecond) {
 			infos, err := f.standby.List(ctx, "")
 			require.NoError(t, err)
@@ -65,6 +65,7 @@ func TestHeadsOfManyVolumesShareSyncs(t *testing.T) {
 		}
 		// Each of the three nodes syncs once for the data, and once for the index pages.
 		require.InDelta(t, 3*2*intervalCount, f.source.syncCount.Load()-initialCount, 3*2)
+		require.LessOrEqual(t, f.standby.syncCount.Load()-initialStandbyCount, int64(3*(intervalCount+1)))
 	})
 }
 

@@ -41,7 +41,7 @@ type transfer struct {
 
 // startTransfer ranks a first copy like the history of a move, and a following standby above any hydration.
 func (f *follower) startTransfer(ctx context.Context, isFirstCopy bool) *transfer {
-	t := &transfer{follower: f, reader: f.Gateway.OpenReader([]id.Move{f.standby.ID}, gateway.PriorityIndex)}
+	t := &transfer{follower: f, reader: f.Gateway.OpenReader([]id.Move{f.standby.ID}, gateway.PriorityIndex).WithPutDelay(f.putDelay)}
 	switch {
 	case f.isFast:
 		t.priority, t.timeout = gateway.PriorityIndex, fastPathTimeout
@@ -98,7 +98,7 @@ func (t *transfer) storeBatch(ctx context.Context, generation id.Generation, has
 	if err := t.checkSpace(); err != nil {
 		return err
 	}
-	if _, err := t.Gateway.StoreBlocks(ctx, t.standby.ID, t.priority, generation, hashes); err != nil {
+	if _, err := t.Gateway.StorePaced(ctx, t.standby.ID, t.priority, generation, t.putDelay, hashes); err != nil {
 		return err
 	}
 	t.mutex.Lock()
