@@ -32,6 +32,9 @@ const (
 	minDebtSeconds, maxDebtSeconds = 0.02, 0.12
 	maxDeferredRequestCount        = 70_000
 
+	// deferralEffectDelay is the time in which the puts that precede a congestion complete.
+	deferralEffectDelay = 3 * time.Second
+
 	// The shared rate pauses for probeDuration in each probePeriod of the wall clock, and so on all
 	// nodes together. Work that lasts for hours would otherwise leave no time to measure the references.
 	probePeriod, probeDuration = 1500 * time.Millisecond, 60 * time.Millisecond
@@ -46,7 +49,9 @@ type controller struct {
 	stages        [stageCount]stageLatency
 	// debtSeconds is the slow time of each stage beyond budgetCongestion.
 	debtSeconds [stageCount]float64
-	burst       burstDetector
+	// lastDebtFreeTime is the last feedback without hasSlowCommits.
+	lastDebtFreeTime time.Time
+	burst            burstDetector
 
 	lastRequestTime, lastCommitTime, lastBulkGrantTime, lastFeedbackTime time.Time
 	// These are the last use of either rate, the last that the reference excludes, and the last wait.
@@ -165,6 +170,9 @@ func (c *controller) applyFeedback(now time.Time) {
 	}
 	isInUse := now.Sub(c.lastUseTime) < idleTimeout
 	repaidSeconds := elapsed.Seconds() * max(budgetPolicies[budgetCongestion].slowShare, maxDebtSeconds*c.burst.usualRate.value/maxDeferredRequestCount)
+	if !c.hasSlowCommits() {
+		c.lastDebtFreeTime = now
+	}
 	for index := range c.stages {
 		stage := &c.stages[index]
 		if c.burst.isLoadStarting() { // The latency of an earlier load says little about this one.
@@ -177,13 +185,24 @@ func (c *controller) applyFeedback(now time.Time) {
 		if kind == budgetBulk && !c.burst.isActive() {
 			stage.adjustRate(budgetCongestion, elapsed, maxWindowRate)
 		}
-		addedSeconds := stage.budgets[budgetCongestion].addedSeconds
-		if c.burst.isActive() || c.burst.isLoadStarting() { // The change of the load explains the latency.
-			addedSeconds = 0
-		}
-		c.debtSeconds[index] = min(max(c.debtSeconds[index]+addedSeconds-repaidSeconds, 0), maxDebtSeconds)
+		c.debtSeconds[index] = min(max(c.debtSeconds[index]+c.computeAddedDebt(now, elapsed, stage)-repaidSeconds, 0), maxDebtSeconds)
 		for kind := range stage.budgets {
 			stage.budgets[kind].addedSeconds = 0
 		}
 	}
+}
+
+func (c *controller) computeAddedDebt(now time.Time, elapsed time.Duration, stage *stageLatency) (seconds float64) {
+	budget := &stage.budgets[budgetCongestion]
+	switch {
+	case c.burst.isActive() || c.burst.isLoadStarting(): // The change of the load explains the latency.
+		return 0
+	case now.Sub(c.lastDebtFreeTime) > deferralEffectDelay && now.Sub(c.lastGrantTime) > deferralEffectDelay/2:
+		// Commits that stay slow show that the deferral does not help. The growth of the log may even cause them.
+		if budget.addedSeconds > 0 {
+			budget.noiseShare = max(budget.noiseShare, min(budget.averageNoiseShare, budget.addedSeconds/elapsed.Seconds()))
+		}
+		return -max(budget.addedSeconds, budget.noiseShare*elapsed.Seconds())
+	}
+	return budget.addedSeconds - budget.noiseShare*elapsed.Seconds() // The noise varies, so the work must double it.
 }

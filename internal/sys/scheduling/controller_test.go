@@ -24,11 +24,12 @@ type modelNode struct {
 	roundTrip                       time.Duration
 	// noiseShare of the commits take noiseDelay longer, whatever the work does.
 	noiseShare float64
+	noiseDelay time.Duration
 	// capBytes, unless it is zero, may be written in each capPeriod. Further writes wait for the next one.
 	capBytes, cappedBytes float64
 }
 
-const noiseDelay, capPeriod = 40 * time.Millisecond, 100 * time.Millisecond
+const capPeriod = 100 * time.Millisecond
 
 // getIdleP99 is that of the latencies of runSteps without a queue.
 func (n *modelNode) getIdleP99() float64 { return 5.6 * float64(n.roundTrip) }
@@ -69,7 +70,7 @@ func (n *modelNode) runSteps(duration time.Duration) (result modelResult) {
 		for range n.commitsPerStep {
 			latency := delay + time.Duration((1+n.random.ExpFloat64())*float64(n.roundTrip))
 			if n.random.Float64() < n.noiseShare {
-				latency += noiseDelay
+				latency += n.noiseDelay
 			}
 			latencies = append(latencies, latency)
 			n.scheduler.NoteRequests(1)
@@ -120,7 +121,7 @@ func TestSingleStallAtMostHalvesTheRate(t *testing.T) {
 func TestSlowCommitsOfAnotherCauseDoNotSlowTheWork(t *testing.T) {
 	for _, class := range []Class{ClassBulk, ClassDestage, ClassRepair} {
 		runWithModelNode(t, class, func(t *testing.T, n *modelNode) {
-			n.noiseShare = 0.03
+			n.noiseShare, n.noiseDelay = 0.03, 40*time.Millisecond
 			n.runSteps(40 * time.Second)
 			require.Greater(t, n.runSteps(time.Minute).mibPerSecond, 45.0, class)
 		})
@@ -205,11 +206,11 @@ func TestLatencyOfOtherCauseBecomesTheReference(t *testing.T) {
 	})
 }
 
-func TestBacklogStaysWithinItsBoundsAtAnyLatency(t *testing.T) {
+func TestBacklogStaysWithinItsBoundsOnACongestedNode(t *testing.T) {
 	const arrivalRate, interval = 10 << 20, 100 * time.Millisecond
 	for _, backlog := range []Backlog{{MaxAge: 8 * time.Second}, {MaxBytes: 8 * arrivalRate}} {
 		runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
-			n.roundTrip *= 100
+			n.commitsPerStep, n.diskBytesPerSecond = 30, 200<<20
 			n.runSteps(time.Second)
 			for range 300 {
 				backlog.Bytes += int64((arrivalRate - n.runSteps(interval).mibPerSecond*(1<<20)) * interval.Seconds())
@@ -220,4 +221,14 @@ func TestBacklogStaysWithinItsBoundsAtAnyLatency(t *testing.T) {
 			require.InEpsilon(t, 6*arrivalRate, backlog.Bytes, 0.05)
 		})
 	}
+}
+
+func TestDeferralEndsIfCommitsStaySlow(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		n.noiseShare, n.noiseDelay = 0.1, 200*time.Millisecond
+		n.runSteps(time.Second)
+		require.True(t, n.scheduler.IsCongested())
+		n.runSteps(2 * deferralEffectDelay)
+		require.Greater(t, n.runSteps(5*time.Second).mibPerSecond, 10.0)
+	})
 }
