@@ -34,3 +34,50 @@ replaces both the stall pause and the signal for slow commits. Weights replace t
 | The tail is the mean plus four deviations | Below p99, so background work needed a minute to leave 17 MiB/s. Five gave 78 at 1.13 to 1.26 times the p99. |
 | The reference has only the pauses | New noise took 60 s to be learned. It takes 20 to 30 s with the commits at the least rate, which no lower rate could help. |
 | That also for destage | On a disk with less than 16 MiB/s to spare, the reference followed its own harm, and the queue grew to a minute. |
+
+## The bulk window
+
+`benchmarks/peak`, five nodes on a quiet machine with 32 cores and one disk. Single runs of 6 to 8 s; latencies are in µs.
+
+| Writer of 1 MiB at depth 1 | MiB/s | Commit p50 | p99 |
+| --- | --- | --- | --- |
+| None | | 1,063 | 2,191 |
+| Paced at a fixed rate | 24 | 1,303 | 4,607 |
+| Paced by the budget | 35 | 1,303 | 4,127 |
+| Unpaced | 98 | 1,759 | 4,703 |
+| Unpaced, pack writes of 64 KiB | 76 | 1,879 | 4,863 |
+| Unpaced, pack writes of 1 MiB | 105 | 1,743 | 4,703 |
+
+The budget gave up two thirds of the rate for 12% of p99, because one write in flight already exceeded it. So one window of 1 MiB is now always in flight, unless even that
+exceeds the congestion budget, and the shared rate only adds concurrency. The price is the median, which rises by two thirds. A fixed allowance of 2.5 ms was not built: it fits one machine.
+
+## Yielding the core
+
+The harm was as large on tmpfs as on the disk (p99 4,383 against 1,399), and stayed when bulk frames left the event loop. This kernel packs woken threads on few cores and has
+a tick of 4 ms, so a commit's threads, and its client's, waited behind whatever hashed or encrypted. Four cores and tmpfs, variants in turns of 200 ms, two runs of 21 s:
+
+| `sched_yield` about every 100 µs | p90 | p99 | A bulk write's p50 | p99 at 5x, saturated |
+| --- | --- | --- | --- | --- |
+| Nowhere | 2,909; 2,499 | 7,133; 4,884 | 7,786; 7,183 | 7,919; 11,227 |
+| In hashing | 2,178; 1,826 | 5,154; 3,871 | 7,778; 7,284 | 9,323; 12,207 |
+| Also in TLS, encoding and copies | 1,447; 1,352 | 3,311; 2,546 | 8,147; 7,424 | 7,912; 12,599 |
+
+That trial also yielded in large log batches, which made them 12% slower at 5x. Commits wait for those, so they no longer yield.
+
+## Destage and the commit tail
+
+On the quiet machine, in runs of 10 to 15 s, with destage stopped entirely as the bound of any policy:
+
+| Commit p99, µs | As it is | No destage | Pack writes of 64 KiB | Of 1.5 MiB |
+| --- | --- | --- | --- | --- |
+| 5x | 5,407; 5,311 | 4,735; 4,703 | 6,367 | |
+| 5x, a later build | 5,151; 5,887 | | | 5,279; 4,095 |
+| 10x, that build | 7,391 | 6,079 | | 9,919 |
+
+Destage is 12 to 18% of p99, far less than suspected. With disks capped at 20 MiB/s for 10 s at 2.5x, p99 was 6.2 ms and the longest commit 50 ms.
+
+## A deferral can cause its own congestion
+
+A steady 10x for 42 s had a p99 of 45 to 150 ms, although runs of 12 s had 7. With congestion forced for 20 s at 7x, deferring destage saved 160 MB/s of writes, and the growth of the log
+cost 215. Its slow commits then extended the deferral. Commits that are still slow 3 s into a deferral now end it, and count as noise at once.
+After 1 s, the model of a slow disk still had the earlier puts in its queue, and resumed too early.
