@@ -115,6 +115,9 @@ func (r *run) startCluster(ctx context.Context) error {
 			r.otherNodes = append(r.otherNodes, node)
 		}
 	}
+	if r.machineIndex > 0 {
+		return nil
+	}
 	// The first comparison of all partitions takes a third of the CPU time of a run at 1x.
 	return r.waitUntilHealthy(ctx)
 }
