@@ -11,6 +11,7 @@ A recovery still reads whole batches. Members of 0.2 ignore `AcceptsParts`, and 
 Five nodes and the generator shared an idle guest with 32 vCPUs (AMD EPYC) and one virtio disk, on ext4 without a journal. Throwaway switches changed with the wall clock
 every 200 ms in all processes, and the generator kept a histogram per variant, of 11,000 to 26,000 commits. Cells are p50 / p99 in µs, and the cores of the five nodes.
 Each series ran once, so compare only within a column. p50 repeats within about 5%, and p99 within 20%: one stall can decide it.
+By mistake, the 10x columns of the first two series include the reference run at 1x, which is 9% of their commits and half of their time. Their cores are therefore too low.
 
 ## The floor
 
@@ -64,8 +65,8 @@ The kernel merges the flushes of different nodes, so those hardly rise with the 
 | The leader leaves after a read of 48 KiB | 1,182 / 4,406 | 1,775 / 6,558 |
 | No takeover before 2 ms | 1,175 / 5,237 | 1,686 / 5,819 |
 
-**Polling is a trade.** It takes a quarter off p50 at 5x for 70% more CPU, and a tenth at 10x for 30%. Latency is the first goal, it uses only idle cores, and `--busy-poll 0s` turns it off.
-Light loads do not poll, because there it would triple the CPU time of a write.
+**Polling is a trade.** It takes a quarter off p50 at 5x for 70% more CPU, and a seventh at 10x for 25% (5.8 cores against 4.6, third series). Latency is the first goal, it uses only idle cores, and `--busy-poll 0s` turns it off.
+Light loads do not poll, because there it more than doubled the CPU time (1.9 cores against 0.8, on a busy machine).
 
 **The alarm** cost far more than the 1 to 2% that a profile had shown ([event loop](event-loop.md)); probably each change of the next timer interrupt exits the guest. One setting now lasts
 2 ms and is renewed before a wait, where nothing depends on it. A source that is often slow gets the former 500 µs, and a write that is about to wait for admission leaves the loop at once.
@@ -73,3 +74,39 @@ Light loads do not poll, because there it would triple the CPU time of a write.
 **Overlapping groups** had shown no gain in separate runs of 10 s, whose noise exceeds it.
 
 **The log's growth is not the tail at 5x.** A node's files grow from 256 to 437 MB between the 10th and 20th second. Runs of 30 s had 1,093 / 4,480, and 1,165 / 4,393 with 600 MiB preallocated.
+
+## What remains
+
+A third series ran on `1ce0e62`, on a busier host with up to 0.4% of steal time.
+
+**At 5x the tail is threads and the volume's own large writes, more than the disk.** A checkpoint's page takes 3 ms at p50, of which the generator needs about 0.9 to send all 32.
+The kernel also puts woken threads on the polling loop's core: about 250 times a second, some loop waited over 300 µs for that core. Two other designs did not remove the tail:
+
+| 5x | p50 / p99 |
+| --- | --- |
+| Default, interleaved with the next row | 1,376 / 6,523 |
+| Each loop pinned to a core that no other thread of the benchmark may use | 1,158 / 6,094 |
+| Each node on five cores of its own, where it hardly polls (another run) | 1,325 / 5,698 |
+
+Pinning gains a sixth of p50, but needs a reserved core. It was not built.
+
+**Depth 1** had 523 / 1,151 beside the polling prototype's 423 / 751. p50 is within 1.25 times in two series, and p99 is at 1.55. The prototype has no destage, which is the untested suspect.
+
+**Depth 128** reaches 37,500 to 39,000 writes/s in turns of 4 s, and the prototype 68,000 without the pool's three copies. The profile is flat: copies 12%, SHA-256 10%, AES-GCM 7%, context switches 14%.
+Encryption on the loop, a leader that leaves after each large read, and no parallel mode each lengthened p50 by 4 to 15%.
+
+**A steady 10x degrades after about 25 s**, with or without these changes:
+
+| 10x for 44 s | p50 / p99 |
+| --- | --- |
+| Default | 2,579 / 16,727 |
+| One group in flight, no polling (another run) | 3,148 / 26,967 |
+| Interleaved: default; no polling; one group; filler in writes of 64 KiB | 2,575 / 96,114; 2,992 / 93,644; 2,589 / 94,435; 2,478 / 76,557 |
+| 790 MB preallocated: the first 24 s; the worst 6 s | about 1,700 / 6,000; 14,000 / 80,000 |
+
+In the last run the disk went from 443 MiB/s and 32,000 requests a second to 325 and 12,000 while latency rose. In the interleaved one, a large write spent 4.6 ms in the device at p90, against 0.5 at 5x.
+So the device probably slows first; no run without Varve has confirmed that. The log then grows and adds to it. With the default preallocation, a run wrote filler to 335 to 409 files,
+and a fifth to a third of the bulk groups went to unwritten files, which take two syncs and allow one group in flight. A lane waited for a file at most twice per run, so that guess was wrong.
+Not tried: one write of the end page for several overlapping groups, and leaving all recycled files to small commits while the log grows, which would avoid most filler.
+
+**Idle voters** use 0.14 to 0.18 cores and 4,800 context switches a second among five nodes. Go's `sysmon` makes two fifths of those, and hardly runs while a loop is active. They were left alone.
