@@ -37,6 +37,8 @@ type marker struct {
 	table      *placement.Table
 	sessions   map[id.Node]sessionID
 
+	// isPaced is false if the pool is about to fill, which can also begin during the mark.
+	isPaced    bool
 	isLive     bool
 	batch      []mark
 	batchCount int
@@ -74,6 +76,7 @@ func (p *participant) markRoots(ctx context.Context, s *session, request markReq
 		return err == nil && state.Floor > s.generation
 	}}
 	m := &marker{participant: p, ctx: ctx, getOptions: options, table: s.table, sessions: maps.Clone(request.Sessions), failedHolders: map[id.Node]string{}}
+	m.isPaced = !s.isUrgent && !p.config.Store.GetSpace().NearlyFull
 	m.batchCount = max(minBatchCount, len(s.table.GetNodes())*batchCountPerNode)
 	if err = m.walkRoots(request.Roots); err == nil {
 		m.sendBatch()
@@ -115,10 +118,12 @@ func (m *marker) newWalker(imports []id.Move) *timeindex.Walker {
 }
 
 func (m *marker) addMark(hash block.Hash) {
-	if m.batch = append(m.batch, newMark(hash, m.isLive)); len(m.batch) == m.batchCount {
+	next := newMark(hash, m.isLive)
+	next.yieldSometimes()
+	if m.batch = append(m.batch, next); len(m.batch) == m.batchCount {
 		m.sendBatch()
 	}
-	if len(m.batch)%marksPerQuantum == 0 && m.getOptions.IsBackground {
+	if len(m.batch)%marksPerQuantum == 0 && m.isPaced {
 		_ = m.markFlow.Acquire(m.ctx, scheduling.QuantumBytes) // handleMark checks the context.
 	}
 }
@@ -126,7 +131,7 @@ func (m *marker) addMark(hash block.Hash) {
 // sendBatch returns when each holder has acknowledged its marks or is in failedHolders, or when ctx has ended.
 func (m *marker) sendBatch() {
 	batch := m.batch
-	m.batch = m.batch[:0]
+	m.batch, m.isPaced = m.batch[:0], m.isPaced && !m.config.Store.GetSpace().NearlyFull
 	m.metrics.marks.Add(float64(len(batch)))
 	if m.ctx.Err() != nil {
 		return

@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/store/blockstore"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // mark is the top 63 bits of a hash, followed by a bit that is clear for live
@@ -25,6 +26,13 @@ func newMark(hash block.Hash, isLive bool) mark {
 
 func (m mark) isLive() bool { return m&1 == 0 }
 
+// yieldSometimes yields the core at one in marksPerYield marks, which are uniformly distributed.
+func (m mark) yieldSometimes() {
+	if m>>1%marksPerYield == 0 {
+		scheduling.YieldCore()
+	}
+}
+
 func isSameBlock(a, b mark) bool { return a>>1 == b>>1 }
 
 // sortMarks sorts in place and keeps one mark per block, the live one if there is one.
@@ -39,6 +47,8 @@ func sortMarks(marks []mark) []mark {
 
 const (
 	minRadixSortCount = 1 << 12
+	// These many marks take about 150 µs, in one pass of the sort and in the other loops.
+	sortedMarksPerYield, marksPerYield = 1 << 15, 1 << 11
 	// An even number of passes ends in the input.
 	radixBits, radixPassCount = 8, 4
 	radixSortedShift          = 64 - radixBits*radixPassCount
@@ -49,16 +59,22 @@ func sortByTopBits(marks []mark) {
 	source, target := marks, make([]mark, len(marks))
 	for shift := radixSortedShift; shift < 64; shift += radixBits {
 		var offsets [1 << radixBits]int
-		for _, m := range source {
-			offsets[uint8(m>>shift)]++
+		for chunk := range slices.Chunk(source, sortedMarksPerYield) {
+			for _, m := range chunk {
+				offsets[uint8(m>>shift)]++
+			}
+			scheduling.YieldCore()
 		}
 		for digit, start := 0, 0; digit < len(offsets); digit++ {
 			offsets[digit], start = start, start+offsets[digit]
 		}
-		for _, m := range source {
-			digit := uint8(m >> shift)
-			target[offsets[digit]] = m
-			offsets[digit]++
+		for chunk := range slices.Chunk(source, sortedMarksPerYield) {
+			for _, m := range chunk {
+				digit := uint8(m >> shift)
+				target[offsets[digit]] = m
+				offsets[digit]++
+			}
+			scheduling.YieldCore()
 		}
 		source, target = target, source
 	}
@@ -79,6 +95,7 @@ type markEncoder struct {
 }
 
 func (e *markEncoder) addMark(m mark) {
+	m.yieldSometimes()
 	e.encoded = binary.AppendUvarint(e.encoded, uint64(m-e.previous))
 	e.previous = m
 }

@@ -50,6 +50,7 @@ func (s *spool) addEncoded(encoded []byte) error {
 	defer s.mutex.Unlock()
 	cursor := newMarkCursor(decodeMarks(bytes.NewReader(encoded)))
 	for ; !cursor.isDone && s.failure == nil; cursor.advance() {
+		cursor.head.yieldSometimes()
 		if prefix := uint64(cursor.head); prefix < s.hashRange.First || prefix > s.hashRange.Last {
 			continue
 		}
