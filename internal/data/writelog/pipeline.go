@@ -10,6 +10,8 @@ import (
 const (
 	// intervalDivisor is the inverse of the weight of an arrival in the mean interval.
 	intervalDivisor = 32
+	// roundCountDivisor is the same for the mean number of rounds.
+	roundCountDivisor = 256
 	// commitMemory is how long after a commit the bulk batches of its node stay limited.
 	commitMemory = time.Second
 	// A bulk batch waits while its node has this many bulk bytes in flight: if the node
@@ -32,7 +34,9 @@ type pipeline struct {
 	mutex                           sync.Mutex
 	lastArrivalTime, lastCommitTime time.Time
 	meanInterval                    time.Duration
-	inFlight                        pipelineShare
+	// meanRoundCount is what arrivals have found in flight. One of a deep queue counts as maxRoundCount.
+	meanRoundCount float64
+	inFlight       pipelineShare
 	// bulkBatchCount orders the turns of the waiting Writers.
 	bulkBatchCount uint64
 	// overtakeCount counts the bulk batches that only urgentBulkWindow has admitted.
@@ -57,17 +61,22 @@ type pipelineTurn struct {
 type round struct{ isAdmitted bool }
 
 // noteArrival counts the requests of one Dispatch as one arrival.
-func (p *pipeline) noteArrival(now time.Time) {
+func (p *pipeline) noteArrival(now time.Time, isDeep bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	interval := min(now.Sub(p.lastArrivalTime), intervalDivisor*loadedInterval)
 	p.meanInterval, p.lastArrivalTime = p.meanInterval+(interval-p.meanInterval)/intervalDivisor, now
+	roundCount := p.inFlight.roundCount
+	if isDeep {
+		roundCount = maxRoundCount
+	}
+	p.meanRoundCount += (float64(roundCount) - p.meanRoundCount) / roundCountDivisor
 }
 
-func (p *pipeline) isLoaded() bool {
+func (p *pipeline) getLoad() (isLoaded bool, meanRoundCount float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.isLoadedLocked()
+	return p.isLoadedLocked(), p.meanRoundCount
 }
 
 func (p *pipeline) isLoadedLocked() bool { return p.meanInterval < loadedInterval }

@@ -26,8 +26,9 @@ type transmission struct {
 	ticket     Ticket
 	share      pipelineShare
 	// isFromDeepQueue is the result of batchQueue.isDeep at startTime.
-	isFromDeepQueue       bool
-	startTime, quorumTime time.Time
+	isFromDeepQueue bool
+	// secondReplyTime is that of the members in preferred.
+	startTime, secondReplyTime, quorumTime time.Time
 	// retryTime is the earliest time at which a member that has failed gets the batch again.
 	retryTime time.Time
 	// preferred is the first three members of sent.
@@ -78,7 +79,7 @@ func (w *Writer) sendBatches(current *round) {
 		now := time.Now()
 		if w.dispatchedEnd < w.queue.next {
 			w.dispatchedEnd = w.queue.next
-			w.client.pipeline.noteArrival(now)
+			w.client.pipeline.noteArrival(now, w.queue.isDeep())
 		}
 		share, isAdmitted := w.client.pipeline.admitBatch(w, next, current, now)
 		if !isAdmitted {
@@ -189,9 +190,8 @@ func (w *Writer) countCopyLocked(call appendCall, now time.Time) bool {
 		current.quorumTime = now
 		w.client.metrics.commitSeconds.Observe(now.Sub(current.startTime).Seconds())
 	}
-	isLastPreferred := current.preferred&bit != 0 && current.preferred&^current.acknowledged == 0
-	if isLastPreferred && current.sent != current.preferred && current.kind == smallBatch {
-		w.client.fourthCopyGain.addSample(min(now.Sub(current.quorumTime), w.client.trackers[smallBatch].GetHedgeDelay()))
+	if current.preferred&bit != 0 && current.kind == smallBatch {
+		w.client.measureFourthCopyGain(current, now)
 	}
 	return isCommitted
 }
