@@ -1,0 +1,81 @@
+# Where a commit spends its time at the peak
+
+## Problem
+
+The goals at 5x are a third of the p50 of `947b04c` and a quarter of its p99. Nobody knew where the slowest 1% of commits waited.
+
+## Method
+
+A throwaway build wrote one event per stage to shared memory, in the load generator and in five nodes. Each commit was joined with its batch and with the member that replied third.
+Variants changed every 300 ms within one run, so they saw the same noise; a p99 of 10 s of turns is still uncertain by about 10%. The machine had 32 virtual cores, one virtio disk and no other work.
+`947b04c` gave 3.66 and 8.0 ms there, in one run of 12 s.
+
+## Stages
+
+Mean µs at 5x, of the commits around the median and of those from p98.5 to p99.8.
+
+| Stage | Sleeping loop: median | Tail | [Polling loop](commit-lane-member.md): median | Tail |
+| --- | --- | --- | --- | --- |
+| Load generator, until its send | 143 | 460 | 121 | 887 |
+| Socket, until the writer has the request | 162 | 818 | 89 | 768 |
+| Encoding and admission | 24 | 44 | 20 | 35 |
+| Wait for a round | 25 | 536 | 15 | 392 |
+| To the member | 274 | 725 | 151 | 746 |
+| Member's queue | 238 | 932 | 98 | 511 |
+| Write and sync | 487 | 1,049 | 516 | 1,536 |
+| Reply to the writer | 219 | 454 | 115 | 523 |
+| Earlier writes of the volume, and the stamp | 10 | 420 | 6 | 265 |
+| Reply to the generator | 155 | 426 | 128 | 642 |
+| **p50 and p99** | **1,738** | **5,294** | **1,258** | **5,672** |
+
+The median was 3.6 times a lone commit because a lone client made the loops poll, and each of five wake-ups of a halted virtual CPU cost 150 to 270 µs. The tail has no single cause. Every stage is three to
+eight times its median, a fifth to two fifths of those commits follow 64 KiB or more of their own volume, and the third reply comes 1.1 ms after the second. On tmpfs p99 was 5,445 µs, so a faster disk does not help.
+
+## The floor
+
+`go run ./experiments/diskreplay -load 5` replays the same writes as group commits on the bare disk, with one wake-up and no socket.
+
+| Layout, 4.5 s each | p50, µs | p99 |
+| --- | --- | --- |
+| Only the commits | 391 | 942 |
+| All writes, three copies in five logs | 451 | 1,838 |
+| **The same with destage: what Varve writes** | **467** | **2,995** |
+| Without destage: no bulk lane | 419 | 1,550 |
+| Without destage: the same three logs for all volumes | 387 | 1,283 |
+| Without destage: bulk writes coded, 3 of 5 | 436 | 1,324 |
+
+A quarter of the release's p99 is 2.0 ms, which this disk exceeds by itself with six copies. Three logs would help only while nodes share a disk, and a coded write needs all five members.
+
+## Options
+
+| At 5x, interleaved | p50, µs | p99 | Decision |
+| --- | --- | --- | --- |
+| Base | 1,258 | 5,672 | |
+| **Four copies** | 1,221 | 4,569 | Chosen. The third reply then comes 0.4 ms after the second. An earlier series gained 10%. |
+| A hedge once the third reply is two thirds of the typical latency later than the second | 1,353 | 5,255 | Rejected: the spare still needs a whole round trip. |
+| No limit on rounds | 1,265 | 5,628 | The wait moves to the member's queue. One round was 12% slower at p50, and two were level. |
+| Records in chunks that another goroutine has mapped | 1,303 | 5,690 | Rejected, although encoding 1 MiB fell from 1,430 to 490 µs |
+| The window of 2 MiB for 100 ms after any commit of a volume | 1,304 | 5,398 | Within the noise |
+| The load without its reads | 1,152 | 5,577 | |
+| The load without its bulk writes | 1,060 | 3,630 | |
+
+A loaded node sends the fourth copy while the third reply is late by 200 µs on average, and an arrival finds 0.3 to 2.25 rounds in flight. That excludes a serial client and saturation. It cost 15% more log bytes at 7x.
+
+The longest commits, of 22 ms, waited in the bulk gate: a queue had written 1 MiB after 100 ms without a commit. A busy queue that had once fallen behind stayed there, because no write found it shallow again,
+and p99 was 423 ms on a busy machine. A large write after 64 small ones is no longer paced.
+
+## Other goals
+
+| Goal | Measured | Where the rest goes | Tried |
+| --- | --- | --- | --- |
+| 50,000 writes/s on one volume | 34,400 | Six copies are 870 MB/s, and the disk takes 880 to 1,480. Of 3.2 ms, 0.9 are the sync, 0.7 the way to the member and 0.6 the socket. | Four batches in flight: 35,100. Batches of 64 KiB: 29,800; of 256 KiB: 34,900. Direct writes: 20,700. |
+| Light volumes within 3x under overload | At 30x, of which 26,000 writes/s were served: p50 11 ms, p99 140 to 557 ms | The disk's queue: a small sync takes 2.8 ms at p50. Those that follow no large write of their own have 45 to 61 ms. | Deep queues in the window of 256 KiB: no gain. Throttling to a target latency was not built, because it would also act just below the capacity. |
+| Two members killed or paused at 10x | p99 9.1 to 9.9 ms on three writing nodes; longest 27 to 51 ms | The pause costs a bulk batch a hedge of 35 ms. | |
+| Half the CPU | 1,139 µs at 1x on tmpfs, on a busy machine, before polling | 36% system calls, of which socket writes are half; no Go function has 5%. A commit makes about 45 allocations, for 5%. | |
+
+## Wrong guesses
+
+- That Go's collector matters. It overlapped 2 to 7% of the slow commits, and `GOGC=1000` changed nothing beyond the noise.
+- That the filler of a growing log sets p99 at 5x. It overlaps 2% of the syncs, which then take 425 instead of 315 µs. At 20x they take 1,461 instead of 434.
+- That BBR's pacing delays large batches. Reno gave the same times.
+- That a loop can poll without `sched_yield`. It delays the kernel worker that completes a synced write, and the threads that were woken on its core: p99 rose from 5.3 to 9.2 ms.
