@@ -10,7 +10,12 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
+var skipsLargeManifests bool
+
 func TestRestoreRecoversEverySnapshotOfAnArrival(t *testing.T) {
+	if skipsLargeManifests {
+		t.Skip("it takes minutes with the race detector")
+	}
 	const addedCount = 8192
 	for name, isUnpaired := range map[string]bool{"from the source": false, "from the nodes": true} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,6 @@ import (
 // With several processors, the race detector of Go 1.26 crashes in the timers of a synctest bubble.
 func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(1)
-	*scenarioCount = 6 // A scenario takes ten times as long.
+	*scenarioCount, *sequenceCount, skipsLargeManifests = 6, 2, true // A test takes ten times as long.
 	m.Run()
 }
