@@ -29,3 +29,23 @@ Scenario `standby`, in its first 40 seeds. None gave two owners or a wrong read.
 - `sync.OnceValues` around a call to the peer stopped virtual time, as once before.
 
 Writing the model found two more: a replayed import created no grant, and a restored standby of a superseded lineage could be promoted.
+
+A later seed found a restore that never ended. The record of a deleted standby counts as expired, so no node repaired it, and its last copies had
+bad sectors. Such records now have their own stage, and a restore omits one that no node can read. Promotions and fences still block it.
+
+## Measurements
+
+`go run ./benchmarks/moves FLAGS`: two clusters of five nodes in memory, and a link of 30 ms and 500 Mb/s. All shared four cores of a machine whose
+load average was 100 to 950, so these are upper bounds. No run on an idle machine was made.
+
+| Flags | Measured | Runs, s | Goal, s |
+| --- | --- | --- | --- |
+| `-standby -size 256MiB -hot 32MiB -readers 2` | Last write at the source to the first at the destination | 0.43, 0.42, 0.51, 0.34 | 1 |
+| `-promote killed` | Command to the first write | 1.11, 1.14, 1.10; 3.13 before the probe of 1 s | 2 |
+| `-promote running` | The same | 0.47, 0.92, 0.59; 1.53 while it waited for the next poll | 2 |
+| `-promote killed -volumes 1500` | Command to a write on every volume | 16.5 | |
+| `-promote killed -volumes 4000` | The same | **64**, of which 38 in the command | 30 |
+
+Between 23 and 64 KB crossed the link in the seconds after a switch-over of 256 MiB, including the polls of the reversed standby.
+The large promotions were bound by the four cores. A profile showed no hot spot: catalog calls of about ten milliseconds of CPU for each volume, and 10% in
+TLS handshakes with the killed source. Batching the transactions of a promotion is the next step.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,12 +18,18 @@ import (
 // The stages of an event, whose ID is in the space of moves. Their values are part of the stored format.
 const (
 	stageEvent Stage = 16 + iota
+	// stageTransientEvent replaces stageEvent for a fact that the catalog may delete. No node repairs the file from then on,
+	// so a restore does not wait for one that no node can read.
+	stageTransientEvent
+	// stageEventCanceled has no content besides its key.
 	stageEventCanceled
 )
 
 // EventLog holds facts of one type that belong to no move, and that a restore of the catalog must not undo.
 // The transaction that creates a fact stores its event, and Save copies that to the nodes before any caller learns of it.
 type EventLog[Event any] struct {
+	// IsTransient, if set, selects the events that the catalog may delete.
+	IsTransient func(Event) bool
 	*catalog.Collection[Event]
 	name string
 }
@@ -42,12 +49,16 @@ func (l EventLog[Event]) Save(ctx context.Context, s *Store, eventID id.Move) er
 	if err := cmp.Or(err, encodeErr); err != nil {
 		return err
 	}
-	return s.replicateWithRetries(ctx, part{Key: partKey{Move: eventID, Stage: stageEvent}, Log: l.name, Event: encoded})
+	key := partKey{Move: eventID, Stage: stageEvent}
+	if l.IsTransient != nil && l.IsTransient(stored.Value) {
+		key.Stage = stageTransientEvent
+	}
+	return s.replicateWithRetries(ctx, part{Key: key, Log: l.name, Event: encoded})
 }
 
 // HasEvent reports whether this node has a copy of an event.
 func (s *Store) HasEvent(eventID id.Move) bool {
-	return s.files.hasPart(partKey{Move: eventID, Stage: stageEvent})
+	return s.files.hasPart(partKey{Move: eventID, Stage: stageEvent}) || s.files.hasPart(partKey{Move: eventID, Stage: stageTransientEvent})
 }
 
 // CancelEvent hides an event that the catalog has deleted, until the nodes have deleted their files.
@@ -69,15 +80,19 @@ func (s *Store) replicateWithRetries(ctx context.Context, saved part) error {
 
 // ListLost returns the events that this node has and the catalog lacks. With ErrUnreadable, it also returns the readable ones.
 func (l EventLog[Event]) ListLost(ctx context.Context, s *Store) (events []Event, err error) {
-	var eventIDs []id.Move
+	keys := map[id.Move]partKey{}
 	for _, key := range s.listHighestKeys() {
-		if key.Stage == stageEvent {
-			eventIDs = append(eventIDs, key.Move)
+		if key.Stage == stageEvent || key.Stage == stageTransientEvent {
+			keys[key.Move] = key
 		}
 	}
-	eventIDs, err = l.SelectUnknown(ctx, eventIDs)
+	eventIDs, err := l.SelectUnknown(ctx, slices.Sorted(maps.Keys(keys)))
 	for _, eventID := range eventIDs {
-		loaded, loadErr := s.files.loadPart(ctx, partKey{Move: eventID, Stage: stageEvent})
+		loaded, loadErr := s.files.loadPart(ctx, keys[eventID])
+		if errors.Is(loadErr, ErrUnreadable) && keys[eventID].Stage == stageTransientEvent {
+			s.config.Logger.Warn("a restore omits a record that no node can read", "error", loadErr)
+			continue
+		}
 		if loadErr == nil && loaded.Log == l.name {
 			var lost Event
 			if loadErr = cbor.Unmarshal(loaded.Event, &lost); loadErr == nil {

@@ -194,6 +194,10 @@ func (s *Store) fetchParts(ctx context.Context, holder id.Node, isSkipped func(i
 			}
 			var fetched part
 			switch fetched, err = callNode[part](ctx, s, holder, loadMethod, key); {
+			case errors.Is(err, ErrUnreadable) && key.Stage == stageEventCanceled:
+				err = s.files.savePart(ctx, part{Key: key})
+			case errors.Is(err, ErrUnreadable) && key.Stage == stageTransientEvent:
+				err = nil
 			case errors.Is(err, ErrUnreadable):
 				loadErr, err = err, nil
 			case fetched.Key == key:

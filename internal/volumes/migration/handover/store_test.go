@@ -2,6 +2,7 @@ package handover
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/cluster/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/cluster/membership/membershiptest"
 	"github.com/varve-storage/varve/internal/rpc/transport/transporttest"
@@ -241,4 +243,18 @@ func TestRecordsWithFewerThanThreeCopiesAreCounted(t *testing.T) {
 		c.startRepair(&isExpired)
 		requireCount(0)
 	})
+}
+
+func TestOnlyAnUnreadablePermanentEventBlocksARestore(t *testing.T) {
+	for stage, isBlocking := range map[Stage]bool{stageEvent: true, stageTransientEvent: false, stageEventCanceled: false} {
+		runWithNodes(t, 3, func(t *testing.T, c *testCluster) {
+			key := partKey{Move: 1, Stage: stage}
+			c.stores[1].files.addKey(key, true) // The file does not exist.
+			err := c.stores[0].FetchFromAllNodes(t.Context())
+			require.Equal(t, isBlocking, errors.Is(err, ErrUnreadable), "stage %d: %v", stage, err)
+			require.Equal(t, stage == stageEventCanceled, c.stores[0].files.hasPart(key))
+			_, err = NewEventLog[string](catalogtest.New(t), "event").ListLost(t.Context(), c.stores[1])
+			require.Equal(t, isBlocking, errors.Is(err, ErrUnreadable), "stage %d: %v", stage, err)
+		})
+	}
 }

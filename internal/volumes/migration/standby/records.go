@@ -76,12 +76,14 @@ type Records struct {
 
 // NewRecords returns the records in a catalog. Service.Run keeps their cache current.
 func NewRecords(metadata *catalog.Catalog) *Records {
+	events := handover.NewEventLog[event](metadata, "standby-event")
+	events.IsTransient = func(stored event) bool { return stored.Kind == grantCreated || stored.Kind == standbyCreated }
 	return &Records{
 		grants:     catalog.NewCollection[feed](metadata, "standby-grant"),
 		standbys:   catalog.NewCollection[feed](metadata, "standby"),
 		progress:   catalog.NewCollection[progress](metadata, "standby-progress"),
 		watermarks: catalog.NewCollection[clock.Timestamp](metadata, "standby-watermark"),
-		events:     handover.NewEventLog[event](metadata, "standby-event"),
+		events:     events,
 	}
 }
 
