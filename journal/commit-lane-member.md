@@ -79,7 +79,7 @@ Light loads do not poll, because there it more than doubled the CPU time (1.9 co
 
 A third series ran on `1ce0e62`, on a busier host with up to 0.4% of steal time.
 
-**At 5x the tail is threads and the volume's own large writes, more than the disk.** A checkpoint's page takes 3 ms at p50, of which the generator needs about 0.9 to send all 32.
+**At 5x the tail is threads and the volume's own large writes, more than the disk.** A checkpoint's page takes 3 ms at p50, and in one traced checkpoint the generator needed 0.9 ms to send all 32.
 The kernel also puts woken threads on the polling loop's core: about 250 times a second, some loop waited over 300 µs for that core. Two other designs did not remove the tail:
 
 | 5x | p50 / p99 |

@@ -54,7 +54,8 @@ A second review restored the deterministic tests of power loss and bad pages tha
 forgot the boot of the newer. No recovery asks about that boot.
 
 Under the race detector, the in-memory disk dominated: `WriteAt` extends a file byte by byte, and each sync or crash image copies whole files. With sequential writes to new files
-and a plain disk where no node restarts, the tests of `writelog` take about 200 s of CPU instead of 470.
+and a plain disk where no node restarts, the tests of `writelog` took 255 s instead of 474, on a loaded machine. Those of `logstore` gained as much as the restored tests cost.
+CI runs each package as two processes, of which the longest took 185 s.
 
 A wrong guess: on a full disk, the bulk lane first gave up its file, which wasted most of it. Now the commit lane takes that file over.
 
