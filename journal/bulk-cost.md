@@ -39,3 +39,17 @@ Hashing, encryption, sockets, the disk and one copy per holder are half of it, s
 
 If two holders compared a checksum instead, hashing would halve. A trial that merely verified a third of each message is the bound: 16.5 instead of 18.2 ms, at 360 instead of
 356 MiB/s. The checksums would take back about a third of that. It is not adopted: 6% does not pay for a new wire format, nor for wrong content that two nodes store under a hash.
+
+## Fewer messages
+
+At depth 8, each MiB is its own put of five messages. Single runs:
+
+| Variant | Four cores: MiB/s; CPU ms | 32 quiet cores |
+| --- | --- | --- |
+| As it is | 198, 200; 17.9, 17.9 | 325; 20.2 |
+| Groups of up to 3 MiB | 217, 238; 15.5, 13.6 | 289; 18.4 |
+| The same, with three in flight | | 284; 20.3 |
+| One message in flight per peer, which joins the others | 220, 204; 15.1, 15.2 | |
+
+Larger groups gain where cores are the limit, and lose 11% of the rate where latency is, probably because one goroutine hashes a group. Neither is adopted. The next trial is
+large groups whose requests are hashed in parallel.

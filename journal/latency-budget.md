@@ -81,3 +81,41 @@ Destage is 12 to 18% of p99, far less than suspected. With disks capped at 20 Mi
 A steady 10x for 42 s had a p99 of 45 to 150 ms, although runs of 12 s had 7. With congestion forced for 20 s at 7x, deferring destage saved 160 MB/s of writes, and the growth of the log
 cost 215. Its slow commits then extended the deferral. Commits that are still slow 3 s into a deferral now end it, and count as noise at once.
 After 1 s, the model of a slow disk still had the earlier puts in its queue, and resumed too early.
+
+That was not the whole cause. On the quiet machine, 45 s of 10x had a p99 of 45 ms with this change, and 35 ms with no deferral at all, which stayed at 6 to 10 ms for 38 s.
+The device itself slows after about 10 GB. In both runs the worst seconds also had 160 to 220 MiB of maintenance, probably merges of the hash index, which was not traced.
+
+## Result
+
+The quiet machine, single runs of 6 and 12 s, in µs. The goal of 100 MiB/s is missed, and that of twice the p99 is met.
+
+| Beside | MiB/s | p50 | p99 |
+| --- | --- | --- | --- |
+| Nothing | | 1,335 | 2,639 |
+| A bulk writer at depth 1 | 85 | 1,575 | 3,967 |
+| The same in turns of 200 ms: as it is; without yields; with pack writes of 1.5 MiB | 90 | 1,542; 1,865; 1,524 | 3,410; 4,903; 3,396 |
+
+The limit is now the 10.7 ms of one direct write, whose steps follow each other: receipt, hashing, TLS, verification, three writes, a sync, and the log.
+Larger pack writes save 0.7 ms of that, but had a worse p99 at 10x. Verifying a third of the blocks saved about 1 ms more.
+
+`benchmarks/databases` with 128 MiB, one run on four busy cores, before the yields. Seconds alone and beside 50 commits/s:
+
+| Job | 0.2 | Now |
+| --- | --- | --- |
+| `nbdcopy` | 3.2, 6.4 | 1.5, 1.4 |
+| NATS JetStream | 4.4, 3.7 | 1.9, 1.9 |
+| `pg_restore` | 5.0, 12.5 | 3.8, 4.5 |
+| `CREATE INDEX` | 5.5, 3.1 | 5.1, 2.7 |
+
+The commits' p99 beside them was 1.3 to 2.8 times its own. A volume with commits of its own still never yields, which includes the last two jobs for much of their time.
+
+The databases alone, on the quiet machine with 32 MiB, in one run of 3 s each, relative to 0.2 (`947b04c`). The goals are 1.5 and 0.5:
+
+| Database | Rate | Its p99 | p99 at the fixed rate |
+| --- | --- | --- | --- |
+| PostgreSQL | 1.28 | 0.73 | 0.98 |
+| MariaDB | 1.38 | 0.90 | 0.78 |
+| Redis | 1.57 | 0.66 | 0.43 |
+
+The scheduler hardly delays them: their writes waited 0.24 and 0.07 s in whole runs of PostgreSQL and MariaDB. Logging MariaDB's deep queues instead of putting them directly left its
+rate the same on four cores (214 and 266 against 256 and 214), but halved the p99 at a fixed rate (67 and 57 ms against 95 and 156). That needs a quiet machine before it is adopted.
