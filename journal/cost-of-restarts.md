@@ -38,6 +38,8 @@ Three crashes took 2.6 and 4.2 times as long as one, and all six 3.3 and 4.9 tim
 Commit p99 during the first five events was 23 to 45 ms at 1 million and 120 to 165 ms at 10 million; the cause was not traced. A node's memory peaked at 681 MiB.
 With 12,000 clones of one volume and 0.2 million copies, a status took 0.5 s, three crashes 4.4 s and all six 6.7 s.
 
+With 66 node processes, the restart of all took 358 CPU seconds in 121 s. Less an idle 25 millicores per node, which was measured on 0.2.0, that is 2.3 s per node, as with 33.
+
 A scrub of 1 million copies per node took 40 CPU seconds, of which 22 verified the packs. The remaining 18 are 1.7 to 2 times the 9 and 10.8 of two GC cycles.
 
 ## Rejected

@@ -75,7 +75,7 @@ func (s *Service) resolveIfRepaired(ctx context.Context) error {
 		return s.checkSuspectedLosses(ctx, losses, listPartitionsAtRisk(status.table, losses.nodes, losses.certain))
 	}
 	if !status.isRepaired || len(losses.nodes) >= placement.OwnerCount {
-		report, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true, TrustsRepair: status.isRepaired})
+		report, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true, TrustsRepair: true})
 		// A walk ends at a lost index page, so a holder that is down may have the last copy of a block that it did not reach.
 		keepsDownHolders := !status.isRepaired && len(report.Problems) > 0
 		if keepsDownHolders || report.UnavailableBlockCount > 0 {
