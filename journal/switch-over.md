@@ -47,5 +47,6 @@ load average was 100 to 950, so these are upper bounds. No run on an idle machin
 | `-promote killed -volumes 4000` | The same | **64**, of which 38 in the command | 30 |
 
 Between 23 and 64 KB crossed the link in the seconds after a switch-over of 256 MiB, including the polls of the reversed standby.
-The large promotions were bound by the four cores. A profile showed no hot spot: catalog calls of about ten milliseconds of CPU for each volume, and 10% in
+No larger volume was switched over: `-synthetic` hangs in its first put, also without a standby and before this work.
+The large promotions were bound by the four cores. A profile showed no hot spot: mostly catalog calls, and 10% in
 TLS handshakes with the killed source. Batching the transactions of a promotion is the next step.
