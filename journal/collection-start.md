@@ -15,3 +15,18 @@ Five nodes of 1,600 MiB on tmpfs, retention 10 s, default interval, 3,750 writes
 The first projection failed because a sample that spans a cycle shows the pool shrinking, so the next cycle came 10 s late. With twice the rate and 1,500 MiB it refused 108,000 writes, and the pool still held 3 to 4 GB after each cycle. The likely cause is that a volume trims only when it publishes, so far more than 10 s of writes are retained.
 
 The estimate of garbage is tested only in virtual time. It misses deleted snapshots and backups, and a change of the compression ratio distorts it, so the daily cycle stays.
+
+## An overload still fills a small pool
+
+Five nodes of 3 GiB and the generator shared three cores, on tmpfs. The retention was 10 s, and the load 1.9 times the capacity for 80 or 90 s, which writes about 1.3 times the pool. One run each:
+
+| Variant | Failed requests | Finding |
+| --- | --- | --- |
+| Projection alone, two runs | 195,982; 88,805 | Cycles start in time and delete almost nothing. GC holds lag one or two generations. |
+| An urgent cycle waits 15 s for the held logs | 130,803 | The publishes take longer. |
+| It raises the generation every 3 s, and marks with the priority of reads | 184,854 | The mark falls from 8 to 11 s to 3 to 5 s. The sweep limit does not move. |
+| It has the held logs published beside it | 126,196 | No change of the limit. |
+| And starts a minute earlier | 170,336 | The same. |
+
+Only the priority of the mark remains. The guess that generations were too coarse was wrong: volumes with direct writes, idle ones too, stayed unpublished for 30 to 60 s while direct
+puts stored 200 MB/s, and one such hold keeps all newer garbage. The fix belongs in admission, as a bound on the age of a tail with direct writes. It matters only if a pool fills within minutes.

@@ -39,3 +39,24 @@ between valid entries, which a start reports as corruption.
 The zeros go out in writes of 64 KiB. Beside commits, each is followed by a sleep of 15 times its duration, at most 10 ms. Under 1,000 writes/s on one shared
 disk, `cluster gc` took 1.5, 4.1 and 1.7 s without an erasure, and 16.9, 12.6 and 15.6 s with one. The machine's load average was 126 to 224, so the effect on
 commit latency was not measured.
+
+## Overwriting instead of rewriting
+
+An erasure rewrote every pack with garbage. So did `cluster gc` on an idle node: at 3 million copies per node it relocated 13.9 million of 15.2 million.
+
+| Option | Verdict |
+| --- | --- |
+| Tombstone records in place of the dead ones | Not needed. A zeroed payload under its old header is a record with a wrong checksum, which every release skips, and no header can be torn. |
+| Zero the payloads at every sweep | One more byte written per byte stored, also where nobody purges. |
+| Punch holes | Compressed records share their sectors, and the kernel writes those too. |
+| Wipe only the purged volume's blocks | Its expired history is already garbage, and no root names it. |
+| A durable list of dead extents | It would save the read of the packs, but needs a new format and a scan as its fallback. Not built. |
+| Scan the packs with new garbage, checkpoint, then zero what the index does not reference | Chosen. Each dead byte is written once. |
+
+The checkpoint follows the scan, and does not precede it: a block that is dropped in between would otherwise return after a crash, as an entry that references zeros.
+
+The first version looked up every scanned record. The first erasure at 3 million copies per node then took 66 s and read 79 GB, because replaced index pages leave some garbage in
+every pack. One index scan per 16 million copies now finds the live records. Above 1.6 billion copies the lookups are cheaper, so a full node gains little.
+
+So an erasure writes what has died since the last one, which can be far more than the purged volume, and reads the packs that contain it. After a restart it reads all packs with garbage once.
+[The cost of collections](collection-cost.md) has the figures.
