@@ -59,7 +59,12 @@ A quarter of the release's p99 is 2.0 ms, which this disk exceeds by itself with
 | The load without its reads | 1,152 | 5,577 | |
 | The load without its bulk writes | 1,060 | 3,630 | |
 
-A loaded node sends the fourth copy while the third reply is late by 200 µs on average, and an arrival finds 0.3 to 2.25 rounds in flight. That excludes a serial client and saturation. It cost 15% more log bytes at 7x.
+A loaded node sends the fourth copy while the third reply is late by 200 µs on average, and an arrival finds 0.3 to 2.25 rounds in flight. That excludes a serial client and saturation. It cost about 15% more log bytes at 7x.
+The table forced four copies. The rule itself was timed only on a contended host, interleaved with three copies: at 5x p50 was equal and p99 11.3 against 11.7 ms. At 10x p50 was 1.77 against 1.90 ms,
+and p99 46 against 10, nearly all from three windows of 50 ms. So its gain is not confirmed; `--log-send-count 3` turns it off.
+
+On that host, alternating runs of 15 s at 5x gave a p50 of 1.34, 1.32 and 1.61 ms against the release's 4.67, 3.44 and 3.25, and a p99 of 16, 6.7 and 24 against 16, 79 and 64.
+One run of 10 s each gave 0.96 and 2.5 ms against 2.14 and 5.7 at 1x. At 10x it gave 1.8 and **153** against 4.5 and 10, which was not traced.
 
 The longest commits, of 22 ms, waited in the bulk gate: a queue had written 1 MiB after 100 ms without a commit. A busy queue that had once fallen behind stayed there, because no write found it shallow again,
 and p99 was 423 ms on a busy machine. A large write after 64 small ones is no longer paced.
@@ -71,7 +76,8 @@ and p99 was 423 ms on a busy machine. A large write after 64 small ones is no lo
 | 50,000 writes/s on one volume | 34,400 | Six copies are 870 MB/s, and the disk takes 880 to 1,480. Of 3.2 ms, 0.9 are the sync, 0.7 the way to the member and 0.6 the socket. | Four batches in flight: 35,100. Batches of 64 KiB: 29,800; of 256 KiB: 34,900. Direct writes: 20,700. |
 | Light volumes within 3x under overload | At 30x, of which 26,000 writes/s were served: p50 11 ms, p99 140 to 557 ms | The disk's queue: a small sync takes 2.8 ms at p50. Those that follow no large write of their own have 45 to 61 ms. | Deep queues in the window of 256 KiB: no gain. Throttling to a target latency was not built, because it would also act just below the capacity. |
 | Two members killed or paused at 10x | p99 9.1 to 9.9 ms on three writing nodes; longest 27 to 51 ms | The pause costs a bulk batch a hedge of 35 ms. | |
-| Half the CPU | 1,139 µs at 1x on tmpfs, on a busy machine, before polling | 36% system calls, of which socket writes are half; no Go function has 5%. A commit makes about 45 allocations, for 5%. | |
+| A steady 10x | p99 6.6 ms over 35 s in one run, and 45 to 150 ms over 42 s in another | The virtual disk slows after about 10 GB. Deferring destage does not help: it saved 160 MB/s, and the growing log then wrote 130 MB/s of filler. | |
+| Half the CPU | 821 µs against 1,164 at 1x, and 537 against 387 at 10x, where the loops poll; one run each, undrained | At 1x on tmpfs: 36% system calls, of which socket writes are half; no Go function has 5%. A commit makes about 45 allocations, for 5%. | |
 
 ## Wrong guesses
 
