@@ -57,8 +57,12 @@ Five nodes on four shared cores, 100 volumes and 520 writes/s. Only the counts m
 
 With 4,000 volumes on tmpfs, one run had a lag of 3.1 s at the median, 7.8 s at p99 and 11.7 s at most. These runs preceded the pacing in the standby's cluster.
 
-After a cut of 30 s, block payloads used 92% of a link of 100 Mb/s with 100 volumes, and 91% with two. The standby pulled 1.01 times the written bytes, with the index pages.
+After a cut of 30 s, block payloads used 92% of a link of 100 Mb/s with 100 volumes, and 91% with two. At 200 Mb/s it was 90%; faster links were not measured. The standby pulled 1.01 times the written bytes, with the index pages.
 
 ## Open
+
+The commit p99 is 1.4 times that without standbys, and the goal is 1.15. The pool's syncs are not the cause: a twentieth of them left it nearly unchanged.
+What remains is the catalog's commits on the same disk, and the reads for the standby, which the source serves as urgent work at the rate of the link.
+A run that paced those reads, and one that omitted them, met an overloaded host and showed nothing.
 
 Before a shard pulls a block, it asks the three owners whether they have it, once for each head. By calculation, that is 400 messages a second for each node at 4,000 standbys, without syncs.
