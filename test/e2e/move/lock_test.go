@@ -1,8 +1,8 @@
 package move_test
 
 import (
+	"encoding/json"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -89,8 +89,18 @@ func TestAdministratorDestroysNoLockedHistory(t *testing.T) {
 	west.AttachVolume(t, name, "--at", "nightly").RequireContent(t, 0, original)
 }
 
-func countNodesInState(t *testing.T, cluster *harness.Cluster, state string) int {
-	return strings.Count(cluster.Execute(t, "cluster", "status", "--json").Stdout, strconv.Quote(state))
+// countNodesInState returns zero while the cluster has no status.
+func countNodesInState(t *testing.T, cluster *harness.Cluster, state string) (count int) {
+	var status harness.Status
+	if output := cluster.Execute(t, "cluster", "status", "--json").Stdout; output != "" {
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+	}
+	for _, node := range status.Nodes {
+		if node.State == state {
+			count++
+		}
+	}
+	return count
 }
 
 func TestDeclarationsWithoutQuorumGiveUpNoLockedCopies(t *testing.T) {
