@@ -108,13 +108,21 @@ func TestWorkUsesSpareBandwidthAndLatencyDoesNotDrift(t *testing.T) {
 
 func TestSingleStallAtMostHalvesTheRate(t *testing.T) {
 	for _, class := range []Class{ClassBulk, ClassRepair} {
-		runWithModelNode(t, class, func(t *testing.T, n *modelNode) {
-			before := n.runSteps(3 * time.Second).mibPerSecond
-			for range 100 {
-				n.scheduler.ObserveLatency(StageWriter, 150*time.Millisecond)
+		c, now := newController(), time.Unix(0, 0)
+		runCommits := func(duration time.Duration) (bytesPerSecond float64) {
+			for end := now.Add(duration); now.Before(end); now = now.Add(time.Millisecond) {
+				if c.lastUseTime = now; class == ClassBulk {
+					c.lastBulkGrantTime = now
+				}
+				c.observeLatency(now, StageWriter, time.Millisecond)
 			}
-			require.Greater(t, n.runSteps(3*time.Second).mibPerSecond, before/2, class)
-		})
+			return c.getSharedRate(now)
+		}
+		before := runCommits(time.Second + controlInterval/2)
+		for range 100 {
+			c.observeLatency(now, StageWriter, 150*time.Millisecond)
+		}
+		require.InEpsilon(t, before/2, runCommits(controlInterval), 0.02, class)
 	}
 }
 
