@@ -1,6 +1,7 @@
 package csi
 
 import (
+	"crypto/rand"
 	"strings"
 	"testing"
 
@@ -132,7 +133,8 @@ func TestClaimWithoutAnnotationGetsItsMovedVolume(t *testing.T) {
 		west.Run(t, append(promote, "--selector", "namespace=shop")...)
 		require.Equal(t, volume.id, destination.provisionVolume(t, f.applyClaim("shop", "protected", "")).id)
 		harness.WaitUntil(t, "the source names the standby's cluster", func() bool {
-			_, err := source.CreateSnapshot(t.Context(), &spec.CreateSnapshotRequest{Name: "late", SourceVolumeId: volume.id})
+			// A snapshot succeeds until the source knows of the promotion, and so would its repetition.
+			_, err := source.CreateSnapshot(t.Context(), &spec.CreateSnapshotRequest{Name: "late-" + rand.Text(), SourceVolumeId: volume.id})
 			return strings.Contains(status.Convert(err).Message(), `has moved to cluster "b"`)
 		})
 	})

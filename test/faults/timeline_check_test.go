@@ -204,7 +204,10 @@ func (c *timelineChecker) readState(v *timelineVolume, node *testbed.Node, metho
 	if method == accessByView {
 		_, err = api.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: v.name, Views: true})
 	} else if _, err = api.DeleteVolume(ctx, &varvev1.DeleteVolumeRequest{Name: attach.Name, Force: true}); err == nil {
-		_, err = api.PurgeVolume(ctx, &varvev1.PurgeVolumeRequest{Name: attach.Name})
+		// A deleted clone expires after its retention, which can be seconds.
+		if _, err = api.PurgeVolume(ctx, &varvev1.PurgeVolumeRequest{Name: attach.Name}); status.Code(err) == codes.NotFound {
+			err = nil
+		}
 	}
 	return actual, errors.Join(readErr, err)
 }
