@@ -134,6 +134,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Load generator: pacing, verification and merging](load-generator.md).
 - [A benchmark for peak load](peak-benchmark.md).
 - [The commit lane on separate machines](separate-machines.md).
+- [Where the time goes at full size](where-the-time-goes.md).
 - [Scale: from 10 to 1,000 machines](scale.md).
 - [Databases that were slower than on 0.1.0](database-regressions.md).
 - [The cost of the safety fixes](cost-of-safety-fixes.md).

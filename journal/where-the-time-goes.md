@@ -5,3 +5,78 @@
 All figures of the present commit lane are from five nodes on one machine. There, every node is a member of every log and an owner of most partitions,
 and has four peers. One of the user's clusters has 400 nodes and 4,000 volumes. What does a commit wait for there, which machines are slowest and why, and at which load does it break?
 400 processes on one machine only measure its scheduler. Two cores per machine are the least that carry the full load; ten more such machines are the reference.
+
+## Method
+
+`8c02c1e3`, one run, default settings: one cluster of 400 nodes in 20 zones with 4,000 volumes of 16 MiB, not prefilled. That is one of the user's three clusters, which share nothing, with empty disks.
+Each machine ran `varve bench` for its own node: 30 s of warm-up and 60 s at 1x, 83,219 writes/s in all. No request failed and every block was verified.
+The machines were virtual, with two cores (voters four), and their traffic passed through user-space tunnels on those cores. The reference cluster ran at the same time.
+Times of machines are differences of `/proc/stat`, `/proc/diskstats` and each thread's `schedstat`. Stages are the nodes' histograms, interpolated in buckets that double, so their percentiles do not add up.
+
+**The limit** is `benchmarks/scale/floor.py`: 4 KiB to another machine, one synced write, and the reply. A commit needs two remote copies, so it is the slower of two random samples.
+It ran on all machines before the nodes started, and on a few pairs for 10 s of the load. It includes the host's noise and Python, and it wakes idle virtual cores, which made it slower on the idle reference than on the loaded one.
+
+## The table
+
+| Single requests at 1x: p50, p99 in ms | 400 nodes | 10 nodes |
+| --- | --- | --- |
+| **Commit** (3.56 million) | **3.5, 30** | 2.8, 10.4 |
+| Limit, idle machines | 3.0, 15 | 3.1, 13 |
+| Limit, beside the load | 3.6, 23 | 2.0, 5.4 |
+| Commit over the lower limit | 1.2x, 2.0x | 1.4x, 1.9x |
+| Stage: the generator waits for a core | 0.11, 5.1 | 0.10, 2.0 |
+| Stage: send to the third acknowledgement | 2.9, 22 | 2.5, 10.6 |
+| Within that, a member's write and sync | 0.39, 4.6 | 0.36, 2.9 |
+| Read | 3.3, 31 | 2.5, 10.9 |
+| Large write | 11.8, 64 | 7.6, 22 |
+
+| Phase at 400 nodes | Half of the machines | 90% | The last | 10 nodes, the last |
+| --- | --- | --- | --- | --- |
+| Cold start to serving, s (healthy within 26) | 12.3 | 18.3 | 19.8 | 5.2 |
+| Create and attach ten volumes, s | 7.9 | 8.6 | 8.7 | 1.2 |
+| Load: the machine's commit p50, ms | 3.4 | 5.2 | 23 | 3.6 |
+| Load: the machine's commit p99, ms | 18 | 46 | 442 | 16 |
+| Drain, s | over 40; 160 machines had finished | | | about 25 |
+| Read back and delete, s | 5.2 | 5.9 | 6.3 | 1.9 |
+
+| Share of a machine's two cores during the load | The 90% with the lowest p99 | The last 10% |
+| --- | --- | --- |
+| Computing: user mode | 10% | 10% |
+| Kernel: system calls, sending and switching threads (25,000 switches/s) | 24% | 24% |
+| Receiving: soft interrupts | 6% | 5% |
+| Waiting for the disk | 1% | 1% |
+| Waiting for the host (steal time) | 6% | **24%** |
+| Idle: waiting for a request or a reply | 54% | 36% |
+| Of the busy time, in cores: node; tunnel; generator | 0.29; 0.19; 0.06 | 0.33; 0.18; 0.07 |
+| The node's threads are runnable without a core, s per s | 0.38 | **0.99** |
+| The disk has a request | 15% of the time | 20% |
+
+**The last machines were slower machines.** They had no more work. 32 of those 40 lost more than a quarter of a core to the host, against 35 of the other 360.
+15 of them stood still for 100 ms or more, against 25 of the others; so did each of the worst seven. A writer cannot hedge around its own machine.
+
+**A commit mostly waits for the network and for cores.** The sync is a ninth of the median. CPU time per write is 1,364 µs on the median machine, against 1,233 at ten nodes.
+The p99 is 2.9 times that of ten nodes, and the goal is 1.25. The limit beside the load differs by 4.3 times, so this run cannot separate the cluster's size from its noisier hosts. The median machine's p99 is 1.7 times the reference's.
+
+## Pushed further
+
+A second run on the same cluster, without volumes on the paused zone. 369 of 380 machines' results were collected; none had an error or a wrong block, and the cluster was healthy afterwards. Ranges are over windows of 5 s.
+
+| Load | 400 nodes: p50; p99; longest, ms | 10 nodes: p50; p99 |
+| --- | --- | --- |
+| 1x | 3.0 to 3.5; 18 to 30; 631 | 3.0 to 3.2; 11 to 27 |
+| 1x, a zone of 20 nodes paused for 20 s | 3.4 to 3.9; 28 to 53; 668 | |
+| 2x | 4.6 to 5.0; 36 to 45; 803 | 2.8 to 3.8; 13 to 30 |
+| 3x, 230,000 writes/s | 7.3 to 8.7; 67 to 89; 852 | 4.9 to 6.7; 31 to 54 |
+| The windows with a simultaneous second of 10x | 28 to 32; 227 to 305; 1,114 | 12 to 14; 74 to 77 |
+
+Nothing collapsed: each window after a peak was back at 1x's figures. At 3x the machines were 30% idle, while the node's threads waited 1.4 s per second for a core. Two cores limit this run, and the disks do not.
+
+## What to change next
+
+1. **Fewer runnable threads and system calls per commit.** The kernel takes three times the user time, and threads queue for cores on half-idle machines. Polling does not help without an idle core.
+2. **One event repeats every put of the cluster.** Within the minute, each node received about 32,000 blocks a second time, which is 28 s of its intake, and none in 24 s at 3x.
+   One window had a p99 of 84 ms instead of 21 to 35. The likely cause: a paced put lasts up to 20 s and reaches hundreds of owners, and `Put` repeats all of it if any owner has started a repair meanwhile. One node did copy 5,000 blocks.
+   The limit's probes started in the same second. Neither cause is proved.
+3. **One node made 3,300 catalog commits in that minute,** and the others 40. That cost grows with the volumes; its source is not traced.
+4. **Paced puts keep 54 MB per node unpublished,** against 13 MB at ten nodes, which lengthens drains and takeovers.
+5. A node has 2,650 descriptors and 464 MB, against 345 and 308 MB.
