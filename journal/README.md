@@ -19,6 +19,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [The roofline of a write](write-roofline.md).
 - [System calls of a commit](commit-system-calls.md).
 - [The member's side of a commit](commit-lane-member.md).
+- [Where a commit spends its time at the peak](commit-latency.md).
 
 ## Threads, transport and scheduling
 
@@ -27,7 +28,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [The poller under faults](poller-faults.md).
 - [Node transport: frames over TLS, on one port](transport.md).
 - [One scheduler per node](scheduler.md).
-- [Background work and commit latency](background-work.md).
+- [Background work and commit latency](background-work.md). **Partly reversed** by [the budget for slow commits](latency-budget.md).
 - [The shared rate follows a budget for slow commits](latency-budget.md).
 - [Puts under the scheduler](put-flow-control.md).
 - [One memory budget per node](memory-budget.md).
@@ -40,6 +41,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Direct writes and the pace of destage](direct-writes.md).
 - [Review of direct writes](direct-writes-review.md).
 - [Write once](write-once.md).
+- [The cost of a bulk byte](bulk-cost.md).
 - [Read path: roofline, direct first misses and readahead](read-path.md).
 - [One read path](one-read-path.md).
 - [The latency of a confirmed read](confirmed-read-latency.md).
@@ -77,12 +79,15 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Delisting a holder that may have the last copy](last-copies.md).
 - [Corrupt copies that return](older-disks.md).
 - [A restart or crash costs what it changed](cost-of-restarts.md).
-- [Garbage collection: sessions, exact marks, no resumable state](garbage-collection.md).
+- [Garbage collection: sessions, exact marks, no resumable state](garbage-collection.md). **Partly reversed** by [Resuming a collection](resumed-cycles.md).
+- [Resuming a collection](resumed-cycles.md).
+- [The cost of collections](collection-cost.md).
 - [When a collection starts](collection-start.md).
 - [Space reservation](space-reservation.md).
 - [Ending views and erasing purged data](erasure.md).
 - [I/O errors, corruption and accepted loss](storage-errors.md). **Partly reversed** by [a later fix](bugs/failed-catalog-write-ends-node.md).
 - [Blocked volumes](blocked-volumes.md).
+- [Adding and removing a disk of a running node](disk-changes.md).
 
 ## Catalog and membership
 
@@ -108,6 +113,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Ownership is recorded](handover-records.md).
 - [Owners of volumes after a catalog restore](restore-ownership.md). **Reversed** by [Ownership is recorded](handover-records.md).
 - [A standby follows published roots](standby.md).
+- [Standbys ask at common instants, and their publishes are paced](standby-pacing.md).
 - [A promotion renames the source's volume](standby-promotion.md).
 - [A switch-over is a move that advances the standby first](switch-over.md).
 
