@@ -39,6 +39,21 @@ The method is that of [confirmed-read-latency.md](confirmed-read-latency.md#meth
 | **Three that poll for 100 µs** | 48,300 | 149 | |
 | Five that do | 47,000 | 174 | |
 
+## The final code, on a contended host
+
+The only alternating runs of the final code do not confirm the rows above. Its virtual CPUs waited for the host for 36 to 77 s per run of about 50 s, and the release's for 8 to 69 s per run of about 25 s.
+The scorecard's row `limits` had stages of 2.5 s.
+
+| Three runs | 947b04c | 16508201 | The same, through fio |
+| --- | --- | --- | --- |
+| Cache hit: p50, µs | 101; 97; 99 | 159; 132; 167 | 120; 153; 167 |
+| Cold read: p50, µs | 551; 273; 325 | 371; 293; 313 | 289; 301; 285 |
+| Cold read: p99, µs | 3,263; 771; 1,031 | 1,783; 1,423; 1,167 | 1,057; 1,139; 1,012 |
+| Thousand reads/s at depth 32 | 10.6; 24.2; 21.1 | 19.3; 25.4; 16.6 | 35.5; 31.7; 25.1; on the loop device 17.6; 19.9; 12.9 |
+| CPU per such read, µs | 249; 203; 231 | 239; 211; 251 | 176; 182; 206 |
+
+Why the scorecard's client and the loop device reach less than fio on the socket is unknown. Sending FUSE replies as separate tasks gave 4 to 14% with one loop, in three pairs on a loaded machine.
+
 ## The floor
 
 **No variant has both the rate and the CPU time.** Reads that move through one loop together cost 81 µs, but each then waits for the work of all.
