@@ -132,6 +132,7 @@ func TestClaimWithoutAnnotationGetsItsMovedVolume(t *testing.T) {
 		require.Contains(t, west.RequireFailure(t, 2, promote...), "--selector namespace=NAME")
 		west.Run(t, append(promote, "--selector", "namespace=shop")...)
 		require.Equal(t, volume.id, destination.provisionVolume(t, f.applyClaim("shop", "protected", "")).id)
+		harness.WaitUntil(t, "the source has forgotten the standby", func() bool { return !strings.Contains(clusters.Run(t, "standby", "list"), volume.id) })
 		harness.WaitUntil(t, "the source names the standby's cluster", func() bool {
 			// A snapshot succeeds until the source knows of the promotion, and so would its repetition.
 			_, err := source.CreateSnapshot(t.Context(), &spec.CreateSnapshotRequest{Name: "late-" + rand.Text(), SourceVolumeId: volume.id})

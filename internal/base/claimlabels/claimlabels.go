@@ -23,6 +23,8 @@ const (
 	AdoptedIDLabel = "csi.varve.io/adopted-id"
 	// GrantLabel has the cluster and the namespace that may adopt the volume, as CLUSTER/NAMESPACE.
 	GrantLabel = "csi.varve.io/adopt-in"
+	// SupersededByLabel names the cluster whose promotion or claim has superseded the volume.
+	SupersededByLabel = "varve.io/superseded-by"
 )
 
 // NoTenant is the value of TenantLabel after the claim was deleted.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/claimlabels"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/tools/csi/kubernetes"
 )
@@ -67,13 +69,14 @@ func (d *driver) refreshDestinations(ctx context.Context) (hasChanged bool, _ er
 			delete(destinations, move.Volume)
 		}
 	}
-	standbys, err := d.Cluster.ListStandbys(ctx, &varvev1.ListStandbysRequest{})
-	if err != nil && status.Code(err) != codes.Unimplemented { // A node of an earlier release has no standbys.
+	superseded, err := d.Cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{Selector: claimlabels.SupersededByLabel})
+	if err != nil {
 		return false, err
 	}
-	for _, standby := range standbys.GetStandbys() {
-		if standby.State == "promoted" && standby.SourceCluster == d.ClusterName {
-			destinations[standby.Name] = standby.StandbyCluster
+	for _, volume := range superseded {
+		// A move that is still listed as outgoing is later than the supersession.
+		if name, isSuperseded := strings.CutSuffix(volume.Name, "-superseded-"+volume.Id); isSuperseded && destinations[name] == "" {
+			destinations[name] = volume.Labels[claimlabels.SupersededByLabel]
 		}
 	}
 	previous := d.destinations.Swap(&destinations)

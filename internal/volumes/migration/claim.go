@@ -163,7 +163,7 @@ func (s *claimLog) applyClaim(ctx context.Context, claim ownership.Claim, known 
 	var err error
 	switch {
 	case applied.Volume != 0: // A repetition completes the fence.
-		if _, err = s.Volumes.Supersede(ctx, applied.Volume, name, store); fenced.ID != 0 && errors.Is(err, catalog.ErrNotFound) {
+		if _, err = s.Volumes.Supersede(ctx, applied.Volume, name, claim.Cluster, store); fenced.ID != 0 && errors.Is(err, catalog.ErrNotFound) {
 			err = nil
 		}
 	case fenced.ID != 0:

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/claimlabels"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/labels"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/timeindex"
 )
@@ -95,7 +97,7 @@ func FormatSupersededName(name string, volumeID id.Volume) string {
 
 // Supersede fences the writer of a volume whose standby takes its place. The volume remains, on hold and in a new lineage,
 // as NAME-superseded-ID, so no workload that knows name reaches it again. steps join the transaction of the rename. A repetition completes the fence.
-func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name string, steps ...catalog.Option) (newName string, _ error) {
+func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name, successorCluster string, steps ...catalog.Option) (newName string, _ error) {
 	volume, err := f.config.Catalog.GetVolume(ctx, volumeID)
 	if err != nil {
 		return "", err
@@ -112,6 +114,11 @@ func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name string,
 			volume.StartLineage()
 		}
 		volume.Name, volume.Hold = newName, true
+		if len(volume.Labels) < labels.MaxCount {
+			labeled := map[string]string{}
+			maps.Copy(labeled, volume.Labels)
+			labeled[claimlabels.SupersededByLabel], volume.Labels = successorCluster, labeled
+		}
 		return checkNotLeaving(*volume)
 	}, steps...)
 	return newName, ignoreFullPool(err)

@@ -49,7 +49,7 @@ func (s *Service) handleSupersede(ctx context.Context, peer string, request feed
 // supersedeVolume fences the volume of grant in favor of grant.Peer, and returns once that is in the handover records.
 func (s *Service) supersedeVolume(ctx context.Context, grant feed) error {
 	ended := event{ID: getSupersessionID(grant.Lineage), Kind: volumeSuperseded, Feed: grant}
-	newName, err := s.Volumes.Supersede(ctx, grant.Volume, grant.Name, s.Records.putEvent(ended))
+	newName, err := s.Volumes.Supersede(ctx, grant.Volume, grant.Name, grant.Peer, s.Records.putEvent(ended))
 	if err != nil {
 		return err
 	}
