@@ -85,6 +85,50 @@ the full search runs only when a sum reaches a quarter of its threshold, a findi
 A detector inside the writer would be a minute faster, but would lose its state at every detach and need a stored format. Keeping the
 results in the catalog would add writes just when the cluster is in trouble. Neither was built.
 
+| Attached volumes, encrypted, found | Command just after the attack | Command again |
+| --- | --- | --- |
+| 200, 150, 150 | 0.7 s | 0.1 s |
+| 4,000, 3,000, 3,000 | 2.7 s | 1.6 s |
+
+Each row is one run of `go test ./test/e2e -run TestFindingsOfAllVolumes -v -fleet-volumes N`, with five nodes on tmpfs and 32 shared cores. Each volume
+had only 4 MiB of history. Longer histories take longer if they are under attack, or if the results were just lost.
+
+## Survey
+
+Each workload ran on ext4 with 1,500 Go source files (about 16 MiB). Slow is one file per 30 ms; load is pgbench on the same
+file system. Workloads marked * were added after the thresholds were chosen. Each result is from one run.
+
+| Attack | Finding | Intact files: restore, fallback |
+| --- | --- | --- |
+| In place: fast or slow, with or without load (4 cases) | `possible-encryption` | all, all |
+| In place, first 4 KiB of each file | `possible-encryption` | all, all |
+| In place, first 512 bytes of each file | **none** | |
+| In place, after `sysbench` on the same volume | `possible-encryption` | all, all |
+| In place, slow, with `fsync` * | `possible-encryption` | all, all |
+| In place, slow, with `fsync`, under load * | `possible-encryption`, **late** | **52, 1,024** |
+| Copy and delete: fast, slow, with `openssl` *, to one Base64 archive * (4 cases) | `incompressible-data` | all, all |
+| Copy and delete, with `fsync` | `possible-encryption` | all, all |
+| Copy and delete, under load * | `incompressible-data` | **0**, all |
+
+| Innocent workload | Finding |
+| --- | --- |
+| PostgreSQL 15: updates with checkpoints; the same with zstd WAL compression; `VACUUM FULL`; JSONB *; MD5 strings * | `write-burst` |
+| MariaDB 10.11 with InnoDB: `sysbench oltp_read_write` | `write-burst` |
+| `cp -r`; a text log *; copied executables | `write-burst` |
+| `sed -i`; `tar` and extraction * | none |
+| PostgreSQL table of random UUIDs; `tar -z` | **`incompressible-data`** |
+
+So 14 of 15 attacks were reported, and a printed command recovered every file in 13. Of 13 innocent workloads, 2 were reported
+as incompressible and none as encryption, though the UUID table was close, at 49% overwrites.
+
+```sh
+sudo go test ./test/devices -run TestFindingsSurvey -findings-survey -parallel 20 -v   # needs mariadb-server and sysbench
+```
+
+The machine had 32 shared cores, five nodes on tmpfs, and `vm.dirty_expire_centisecs=60000`, so data without `fsync`
+reached the volume only at the final sync. `volume history` took 0.1 to 0.8 s on these histories of up to 2 minutes. A real 7-day
+history was not timed; the number of requests is bounded, and [their cost](measurements/time-index.md) depends little on its length.
+
 ## Open
 
 Slow encryption under pgbench is about 3% of the writes, and was found only near its end. Extending a run backwards

@@ -50,4 +50,4 @@ The peak overloaded these machines and their small disks: in the first run, queu
 last ran on separate machines [before the present log](external-verification.md#separate-machines-for-release-020).
 
 These machines keep direct writes through a power loss, so the run cannot detect a missing sync of the log. Only the fixture of the
-[seeded defects](../docs/guarantees.md#seeded-defects) can. No test has cut the power of a disk with a volatile cache.
+[seeded defects](../docs/testing.md) can. No test has cut the power of a disk with a volatile cache.

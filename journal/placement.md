@@ -34,3 +34,27 @@ Former holders need stored state in any case, so hashing would not have saved th
   On seven processes with 16,384 partitions that alone made 17 tables in one start. With at least 5 s between partial delistings
   and releases spaced by the partition count, two empty nodes joined five in 7.5, 4.9 and 3.9 s and 3 to 5 tables, against 7.2, 7.7
   and 6.1 s and 7 to 8 tables (alternating runs, load average 80 to 100).
+
+## Figures
+
+Placement with 16,384 partitions, from `go test -v -run LargeClusters ./internal/cluster/placement`. Each figure is the worst of one
+zone, three zones, and ten zones with capacities of 1:2:4.
+
+| | 400 nodes | 1,000 nodes |
+| --- | --- | --- |
+| Largest deviation from a node's share | 1.2% | 1.8% |
+| Owners changed by one join or removal, relative to the minimum | 1.000 | 1.000 |
+| Chance that three random simultaneous losses are the owners of some partition | 0.15% | 0.0099% |
+| Encoded table | 103 kB | 129 kB |
+
+The pool alone, from `go test -p 1 -run '^$' -bench . ./internal/data/pool ./internal/data/repair`: five nodes in one process, TLS on
+loopback, one disk, incompressible blocks, closed loop. Gets miss the client's cache but hit the page cache, and three in five
+are local. These are the ranges of four runs on a 32-core AMD EPYC machine that other work held at a load average of 28 to 53.
+
+| Measure | Range |
+| --- | --- |
+| 4 KiB gets at depth 1: p99 | 0.39 to 0.50 ms |
+| 4 KiB gets at depth 32 | 54,000 to 95,000/s |
+| 1 MiB gets at depth 8 | 570 to 1,440 MB/s |
+| 4 MiB puts at depth 4 | 160 to 340 MB/s |
+| Refilling one empty, idle node | 160 to 230 MB/s |

@@ -13,6 +13,7 @@ import (
 )
 
 // exportDevice presents the NBD export of another system through the same driver and queue settings as a volume.
+// For Ceph, run ceph-rbd.sh and `qemu-nbd --persistent --socket SOCKET --format raw --cache none --discard unmap rbd:rbd/bench`.
 type exportDevice struct {
 	givenDevice
 	devices *device.Set

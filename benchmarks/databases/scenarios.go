@@ -100,6 +100,7 @@ func (r *run) timeSteps(ctx context.Context, figure string, steps ...func(contex
 	return err
 }
 
+// measureColdStart times an attach on another node up to the first commit, and measures the rate after it.
 func (r *run) measureColdStart(ctx context.Context) error {
 	if err := r.stopAndUnmount(ctx); err != nil {
 		return err
@@ -115,6 +116,7 @@ func (r *run) measureColdStart(ctx context.Context) error {
 	return err
 }
 
+// measureScan times a table scan after a cold start.
 func (r *run) measureScan(ctx context.Context) error {
 	if r.database.isInMemory {
 		return nil

@@ -1,5 +1,6 @@
 // Command floor measures the least time that a commit needs on this machine, beside varve binaries and
-// other NBD exports, in short alternating turns. docs/benchmarking.md describes the method.
+// other NBD exports, in short alternating turns. One client sends 4 KiB writes with FUA.
+// For steady rates above depth 1, pass --turn 10s.
 //
 // The prototype is the least that Go needs for a commit: an NBD request, two TLS peers and a local log,
 // one synced write each, and the reply. It has no history, index or destage.

@@ -16,7 +16,8 @@ import (
 const cgroupRoot = "/sys/fs/cgroup"
 
 // capDisk limits the reads and the writes of one process on the disk that holds path. It moves
-// the process to a child of its cgroup, so every other limit continues to apply.
+// the process to a child of its cgroup, so every other limit continues to apply. Cgroup v1 does not limit
+// background writeback, and v2 needs the io controller for the children of the present cgroup.
 func capDisk(pid int, path string, bytesPerSecond uint64) (removeCap func() error, err error) {
 	device, err := findDisk(path)
 	if err != nil {

@@ -1,5 +1,6 @@
 // Command standby measures the lag of standbys, their cost to the source, and the catch-up after an outage.
-// docs/benchmarking.md describes the method. Every run has two new clusters, and verifies its data.
+// Every run has two new clusters, protects every volume of the load of `varve bench`, and verifies its data.
+// A --warmup below 25 s omits most destage from the row "unprotected".
 package main
 
 import (

@@ -2,7 +2,7 @@
 
 Clusters of 10, 100 and 400 virtual machines ran 10 volumes per node through faults and overload. No promise was violated, and
 the 400-node cluster recovered from both overloads. CPU per write does not grow with the cluster. **Commit p99 at 400 nodes is twice that
-at 10, and the goal is 1.5 times.** No cluster of 1,000 nodes was run; its [placement table](../../docs/repair.md#figures) was computed.
+at 10, and the goal is 1.5 times.** No cluster of 1,000 nodes was run; its [placement table](../placement.md#figures) was computed.
 Three clusters at once were run only with an [older version](../scale.md#three-clusters), and one of them did not recover from an overload.
 
 ## Method

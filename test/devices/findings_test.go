@@ -13,7 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/anomaly"
 )
 
-var isSurveyEnabled = flag.Bool("findings-survey", false, "run the workloads of docs/history.md, which takes several minutes")
+var isSurveyEnabled = flag.Bool("findings-survey", false, "run the workloads of journal/anomaly-detection.md, which takes several minutes")
 
 func (v *documentVolume) listFindings() []anomaly.Finding {
 	v.syncFileSystem()
@@ -103,7 +103,7 @@ const (
 	lateOnsetWorkload = "held-out-fsync-slow-load"
 )
 
-// surveyWorkloads includes the known false alarms, so that the table in docs/history.md can be reproduced.
+// surveyWorkloads includes the known false alarms, so that the table in journal/anomaly-detection.md can be reproduced.
 var surveyWorkloads = map[string]struct {
 	run        func(*documentVolume)
 	isReported bool

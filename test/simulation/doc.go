@@ -1,5 +1,5 @@
-// Package simulation runs two paired clusters of real nodes in virtual time, under the workload and
-// the checks of `varve verify`, while it injects failures and operator mistakes. See docs/simulation.md.
+// Package simulation runs up to three paired clusters of real nodes in virtual time, under the workload and
+// the checks of `varve verify`, while it injects failures and operator mistakes. See docs/testing.md.
 //
 // Invariants:
 //   - Between two times that a cluster reports healthy, at most two of its nodes lose data.

@@ -1,5 +1,7 @@
 // Command events ages a local cluster and prints the cost of each event at several sizes.
-// docs/benchmarking.md describes the method.
+//
+// It fills the nodes with distinct blocks that compress to a few bytes. Each event runs beside commits on
+// three nodes, and lasts until the cluster is healthy. A row has the sums over all nodes, and the peak memory of the largest.
 package main
 
 import (

@@ -76,6 +76,7 @@ type Restore struct {
 func (r Restore) IsReplaying() bool { return r.IsUnconfirmed && !r.HasReplayedMoves }
 
 // GetEpoch returns the epoch of a restored volume that has had no writer since.
+// The Unix time in milliseconds is above any epoch that a node has stored.
 func (r Restore) GetEpoch() id.Epoch { return id.Epoch(r.Time.Time().UnixMilli()) }
 
 // GetRestore returns the state of the latest restore, or the zero Restore.

@@ -101,7 +101,7 @@ func countLargestZone(table *Table, holders []NodeIndex) int {
 	return largest
 }
 
-// With -v, this test prints the placement figures of docs/repair.md.
+// With -v, this test prints the placement figures of journal/placement.md.
 func TestLargeClustersAreBalancedAndMoveLittle(t *testing.T) {
 	for _, nodeCount := range []int{400, 1000} {
 		for name, nodes := range map[string][]Node{

@@ -10,7 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/store/logstore"
 )
 
-// docs/formats/log.md describes these messages.
+// docs/formats/log.md has the layout of the binary messages.
 var (
 	appendMethod  = transport.Method{Code: 0x0101, Lane: transport.LaneLog, Name: "log.append"}
 	confirmMethod = transport.Method{Code: 0x0102, Lane: transport.LaneLog, Name: "log.confirm"}

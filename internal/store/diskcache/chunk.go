@@ -9,7 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
-// docs/formats/disk-cache.md specifies this layout.
+// docs/formats/node.md specifies this layout.
 const (
 	pageSize         = fileio.Alignment
 	maxChunkBytes    = scheduling.QuantumBytes

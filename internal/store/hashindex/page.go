@@ -10,7 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 )
 
-// docs/formats/hashindex.md specifies this layout.
+// docs/formats/blockstore.md specifies this layout.
 const (
 	pageSize       = 4096
 	pageHeaderSize = 8
