@@ -14,7 +14,7 @@ Any stored version is safe, because a session that still exists has the marks of
 Storing the progress is not enough: the largest volume can take longer than the time between two failures, and so can a sweep. Both therefore run under the session, and a repeated request joins them.
 The first coordinator may have excluded a holder after its last save, so a worker reports every holder that its running shard omits. That holder would otherwise sweep without the marks of the shard.
 
-A cycle that erases sweeps twice, and is not resumed. Neither is a later pass on full disks. The test crashes the coordinator every ten minutes of virtual time, with shards of more than that; no real cluster has run it.
+A cycle that erases sweeps several times, and is not resumed. Neither is a later pass on full disks. The test crashes the coordinator every ten minutes of virtual time, with shards of more than that; no real cluster has run it.
 
 Shards were dealt by count. They are now filled by retained blocks, up to eight per worker, so a lost worker repeats an eighth of its share. A batch of marks grows with the cluster, so
 that a message keeps about 5,000 marks. Both follow from counting, and were not measured on many nodes.

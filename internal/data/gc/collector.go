@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,8 @@ type Config struct {
 	PublishDirectWrites func(context.Context) error
 	// EraseCopies removes the published writes from this node's log files and caches. It is called likewise.
 	EraseCopies func(context.Context) error
+	// WaitForCopies returns once repair has stored the blocks that it had fetched before the call. It is called likewise.
+	WaitForCopies func(context.Context) error
 
 	// FS defaults to vfs.Default.
 	FS vfs.FS
@@ -167,4 +170,12 @@ func (c *Collector) Collect(ctx context.Context, identifier RequestID) (report R
 func (c *Collector) IsSweeping() bool {
 	s := c.participant.getCurrentSession()
 	return s != nil && s.hasSwept.Load()
+}
+
+// ObserveDrop must precede each drop of entries by a handoff, after which a sweep may have missed them on both nodes.
+func (c *Collector) ObserveDrop(entries []blockstore.Entry) {
+	s := c.participant.getCurrentSession()
+	if s != nil && slices.ContainsFunc(entries, func(entry blockstore.Entry) bool { return entry.Stamp < s.sweepLimit }) {
+		s.hasDropped.Store(true)
+	}
 }

@@ -201,25 +201,30 @@ func (c *cycle) sweepNodes(ctx context.Context) error {
 }
 
 func (c *cycle) runSweeps(ctx context.Context) error {
-	sweepNode := func(node id.Node, session sessionID) (sweepResponse, error) {
-		return callWhileUp[sweepResponse](ctx, c.config, node, sweepMethod, session)
+	responses, err := c.runSweepRound(ctx)
+	if err == nil && len(c.erasure.requests) > 0 {
+		responses, err = c.sweepUntilClean(ctx, responses)
 	}
-	// Repair can copy a block back from a node that has not swept yet, so an erasure sweeps twice.
-	if len(c.erasure.requests) > 0 {
-		if err := callNodes(ctx, c, sweepNode, func(_ id.Node, response sweepResponse) { c.report.Deleted.Add(response.Deleted) }); err != nil {
-			return err
-		}
-	}
-	return callNodes(ctx, c, sweepNode, func(node id.Node, response sweepResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for node, response := range responses {
 		if response.Range == nil && !c.passes.isFirstPass() {
 			c.report.Deleted.Add(response.Deleted) // The first pass has counted the other copies.
-			return
+			continue
 		}
 		c.report.add(response.Census)
 		if response.Range != nil {
 			c.passes.recordSweep(node, *response.Range)
 		}
-	})
+	}
+	return err
+}
+
+func (c *cycle) runSweepRound(ctx context.Context) (map[id.Node]sweepResponse, error) {
+	responses := map[id.Node]sweepResponse{}
+	return responses, callNodes(ctx, c, func(node id.Node, session sessionID) (sweepResponse, error) {
+		return callWhileUp[sweepResponse](ctx, c.config, node, sweepMethod, session)
+	}, func(node id.Node, response sweepResponse) { responses[node] = response })
 }
 
 // endSessions frees the marks on all nodes, excluded ones too.
@@ -248,7 +253,7 @@ func (c *cycle) notifySessions(ctx context.Context, method transport.Method, ses
 
 func (c *cycle) compactNodes(ctx context.Context) error {
 	isLastPass := c.passes.isLastPass()
-	request := compactRequest{IsFull: isLastPass && c.isFullCompaction, MustErase: isLastPass && len(c.erasure.requests) > 0}
+	request := compactRequest{IsFull: isLastPass && c.isFullCompaction, MustErase: isLastPass && len(c.erasure.requests) > 0, Generation: c.report.Generation}
 	c.mutex.Lock()
 	c.report.GarbageBytes = 0
 	c.mutex.Unlock()

@@ -4,16 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
+	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
 // maxHoldPublishCount exceeds one, because a writer learns the generation only from the first publish.
 const maxHoldPublishCount = 3
+
+// maxErasureRoundCount bounds the sweeps of one erasure. Two suffice unless repair is running.
+const maxErasureRoundCount = 6
 
 // erasure is the part of a requested cycle that removes the data of purged and moved volumes from all files.
 type erasure struct {
@@ -94,6 +99,25 @@ func (c *cycle) inspectRoots(roots catalog.Roots) {
 	}
 }
 
+// sweepUntilClean repeats the sweep, because repair copies garbage from the nodes that have not swept it yet to those that have. It returns the
+// responses of the last round. Any later copy of a block descends from one that was stored or in flight at the start of a round. Its node
+// waits for the copies in flight, and then deletes that block or reports MayKeepGarbage. So a round without either proves that none is left.
+func (c *cycle) sweepUntilClean(ctx context.Context, responses map[id.Node]sweepResponse) (_ map[id.Node]sweepResponse, err error) {
+	for range maxErasureRoundCount - 1 {
+		for _, response := range responses {
+			c.report.Deleted.Add(response.Deleted)
+		}
+		if responses, err = c.runSweepRound(ctx); err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(responses)), sweepResponse.hasFoundGarbage) {
+			return responses, err
+		}
+	}
+	c.erasure.mustRepeat = true
+	c.addProblem("repair or rebalancing is moving blocks, which may include purged data; run `varve cluster gc` again when no partition is pending")
+	return responses, nil
+}
+
+func (r sweepResponse) hasFoundGarbage() bool { return r.Deleted.BlockCount > 0 || r.MayKeepGarbage }
+
 // finishErasure completes the requests, unless a node or a root may still have their data.
 func (c *cycle) finishErasure(ctx context.Context) error {
 	if len(c.erasure.requests) == 0 {
@@ -111,9 +135,19 @@ func (c *cycle) finishErasure(ctx context.Context) error {
 	return c.config.Catalog.CompleteErasureRequests(ctx, c.erasure.requests)
 }
 
-// eraseGarbage removes the deleted blocks from the packs, and all their other copies from this node.
-func (p *participant) eraseGarbage(ctx context.Context) error {
+// sweepOrigin identifies a sweep and the state of the store that it has changed.
+type sweepOrigin struct {
+	generation id.Generation
+	recovery   blockstore.Recovery
+}
+
+// eraseGarbage removes the blocks that the cycle of generation has deleted from the packs, and all their other copies from this node.
+func (p *participant) eraseGarbage(ctx context.Context, generation id.Generation) error {
 	err := p.config.Store.EraseGarbage(ctx)
+	// Deletes are not logged, so a recovery brings the blocks back.
+	if last := p.lastSweep.Load(); generation != 0 && (last == nil || *last != sweepOrigin{generation, p.config.Store.GetRecovery()}) {
+		return fmt.Errorf("%w: the block store was reopened after the sweep of generation %d", errInterrupted, generation)
+	}
 	if p.config.EraseCopies != nil {
 		err = errors.Join(err, p.config.EraseCopies(ctx))
 	}

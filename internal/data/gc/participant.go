@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/defect"
@@ -26,6 +27,8 @@ type participant struct {
 	config   *Config
 	metrics  *metrics
 	markFlow *scheduling.Flow
+	// lastSweep is nil until this process has completed a sweep.
+	lastSweep atomic.Pointer[sweepOrigin]
 
 	mutex   sync.Mutex
 	current *session
@@ -132,7 +135,7 @@ func (p *participant) closeSession(s *session) {
 func (p *participant) handleCompact(ctx context.Context, _ id.Node, request compactRequest) (compactResponse, error) {
 	compact := p.config.Store.ReclaimSpace
 	if request.MustErase {
-		compact = p.eraseGarbage
+		compact = func(ctx context.Context) error { return p.eraseGarbage(ctx, request.Generation) }
 	} else if request.IsFull {
 		compact = p.config.Store.Compact
 	}

@@ -63,6 +63,9 @@ type sweepResponse struct {
 	Census
 	// Range has the hashes that the node has swept. It is nil, for all hashes, from a release that ignores beginRequest.Range.
 	Range *blockstore.HashRange `cbor:",omitempty"`
+	// MayKeepGarbage means that the sweep could not judge an old block: a handoff has dropped it,
+	// the node is no holder of its partition, or a recovery has raised its stamp.
+	MayKeepGarbage bool `cbor:",omitempty"`
 }
 
 type markRequest struct {
@@ -88,6 +91,8 @@ type compactRequest struct {
 	IsFull bool
 	// MustErase makes also a busy node rewrite them all, and erase its other copies of deleted blocks.
 	MustErase bool `cbor:",omitempty"`
+	// Generation is that of the sweep. It is zero from release 0.2.0.
+	Generation id.Generation `cbor:",omitempty"`
 }
 
 type compactResponse struct {

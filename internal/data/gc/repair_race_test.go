@@ -57,21 +57,28 @@ func (s handoffStore) StartGetMany(hashes []block.Hash, done func([]block.Encode
 // raceRepairService is raceHandoff with the puts of a pool.Client and the handoff of a repair.Service.
 func raceRepairService(t *testing.T) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
-		var current atomic.Pointer[pausedHandoff]
-		current.Store(new(pausedHandoff))
-		f := newFixtureWithOptions(t, pooltest.ClusterOptions{
-			PartitionCount: 1,
-			WrapStore:      func(name id.Node, store pool.Store) pool.Store { return handoffStore{store, name, &current} },
-			OnStart: func(node *pooltest.Node) {
-				node.RunComponent(repair.NewService(repair.Config{
-					Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
-					Store: node.Store, Server: node.Server, Client: node.Client,
-				}).Run)
-			},
-		})
-		violation = interleaveWithCycles(f, func(f *fixture) party { return newHandoffParty(f, &current) })
+		f, current := newRepairingFixture(t)
+		violation = interleaveWithCycles(f, func(f *fixture) party { return newHandoffParty(f, current) })
 	})
 	return violation
+}
+
+// newRepairingFixture has one partition, and a repair.Service on each node.
+func newRepairingFixture(t *testing.T) (*fixture, *atomic.Pointer[pausedHandoff]) {
+	current := new(atomic.Pointer[pausedHandoff])
+	current.Store(new(pausedHandoff))
+	var newest *repair.Service
+	return newFixtureWithOptions(t, pooltest.ClusterOptions{
+		PartitionCount: 1,
+		WrapStore:      func(name id.Node, store pool.Store) pool.Store { return handoffStore{store, name, current} },
+		OnStart: func(node *pooltest.Node) {
+			newest = repair.NewService(repair.Config{
+				Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
+				Store: node.Store, Server: node.Server, Client: node.Client,
+			})
+			node.RunComponent(newest.Run)
+		},
+	}, func(config *Config) { config.WaitForCopies = newest.WaitForCopies }), current
 }
 
 func newHandoffParty(f *fixture, current *atomic.Pointer[pausedHandoff]) party {

@@ -21,6 +21,8 @@ type session struct {
 	table                *placement.Table
 	marks                *spool
 	hasSwept             atomic.Bool
+	// hasDropped means that a handoff has dropped a block below sweepLimit since the end of the last sweep.
+	hasDropped atomic.Bool
 
 	shardJobs jobTable[markResult]
 	sweepJobs jobTable[sweepResponse]

@@ -31,6 +31,12 @@ func (p *participant) sweepStore(ctx context.Context, s *session) (response swee
 	if !s.hasSwept.Swap(true) {
 		go p.closeSessionAfterCycle(s)
 	}
+	if !s.sweepsOnce && p.config.WaitForCopies != nil {
+		if err := p.config.WaitForCopies(ctx); err != nil {
+			return response, fmt.Errorf("wait for the copies of repair: %w", err)
+		}
+	}
+	recovery := p.config.Store.GetRecovery()
 
 	table, below := s.table, s.sweepLimit
 	if defect.IsEnabled(defect.SweepNewPartitions) {
@@ -55,6 +61,7 @@ func (p *participant) sweepStore(ctx context.Context, s *session) (response swee
 				census.History.AddEntry(entry)
 			case entry.Stamp >= below || !hasMarks[table.GetPartition(entry.Hash)]:
 				census.Recent.AddEntry(entry)
+				response.MayKeepGarbage = response.MayKeepGarbage || entry.Stamp < below || entry.Stamp == recovery.MinimumStamp
 			default:
 				return false, err
 			}
@@ -66,6 +73,8 @@ func (p *participant) sweepStore(ctx context.Context, s *session) (response swee
 	if err != nil {
 		return sweepResponse{}, fmt.Errorf("sweep: %w", err)
 	}
+	response.MayKeepGarbage = s.hasDropped.Swap(false) || response.MayKeepGarbage
+	p.lastSweep.Store(&sweepOrigin{s.generation, recovery})
 	if *response.Range == blockstore.AllHashes {
 		p.metrics.liveBytes.Set(float64(census.Live.StoredBytes))
 		p.metrics.historyBytes.Set(float64(census.History.StoredBytes))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/data/pool"
@@ -158,22 +159,42 @@ func (s *Service) copyBlocks(
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	copies, err := s.config.Client.ReadCopies(ctx, source.node, hashes)
+	copiedCount, size, err := s.transferBlocks(ctx, source, hashes, stamps)
 	if err != nil {
 		return 0, err
 	}
-	stamped, size := make([]blockstore.StampedBlock, len(copies)), uint64(0)
+	s.copiedBlockCount.Add(uint64(copiedCount))
+	s.copiedBytes.Add(size)
+	return copiedCount, s.throttle.waitForCopy(ctx, source, size)
+}
+
+func (s *Service) transferBlocks(
+	ctx context.Context, source copySource, hashes []block.Hash, stamps map[block.Hash]id.Generation,
+) (copiedCount int, size uint64, err error) {
+	done := make(chan struct{})
+	s.runningCopies.Store(done, nil)
+	defer close(done)
+	defer s.runningCopies.Delete(done)
+	copies, err := s.config.Client.ReadCopies(ctx, source.node, hashes)
+	if err != nil {
+		return 0, 0, err
+	}
+	stamped := make([]blockstore.StampedBlock, len(copies))
 	for index, received := range copies {
 		stamped[index] = blockstore.StampedBlock{Block: received, Stamp: stamps[received.Hash]}
 		size += uint64(len(received.Encoded))
 	}
-	err = s.config.Server.RunUnderTable(ctx, source.node, source.version, func(*placement.Table) error {
+	return len(copies), size, s.config.Server.RunUnderTable(ctx, source.node, source.version, func(*placement.Table) error {
 		return s.config.Store.PutStamped(ctx, stamped, blockstore.PutOptions{})
 	})
-	if err != nil {
-		return 0, err
+}
+
+// WaitForCopies returns once the blocks that this node had begun to fetch from other holders are stored or given up.
+func (s *Service) WaitForCopies(ctx context.Context) error {
+	for done := range s.runningCopies.Range {
+		if err := notify.Wait(ctx, done.(chan struct{})); err != nil {
+			return err
+		}
 	}
-	s.copiedBlockCount.Add(uint64(len(copies)))
-	s.copiedBytes.Add(size)
-	return len(copies), s.throttle.waitForCopy(ctx, source, size)
+	return nil
 }

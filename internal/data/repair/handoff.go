@@ -116,6 +116,9 @@ func (s *Service) dropOffered(ctx context.Context, offer offerRequest) error {
 		}
 	}
 	return s.config.Server.RunUnderTable(ctx, s.self, offer.Version, func(*placement.Table) error {
+		if s.config.ObserveDrop != nil {
+			s.config.ObserveDrop(limits)
+		}
 		dropped, err := s.config.Store.DropIfStampAtMost(limits)
 		s.droppedBlockCount.Add(dropped.BlockCount)
 		return err

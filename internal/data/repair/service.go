@@ -94,8 +94,10 @@ type Config struct {
 	// IsSweeping reports whether this node has deleted garbage that other nodes
 	// still have. It is optional, and postpones periodic comparisons.
 	IsSweeping func() bool
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// ObserveDrop, which is optional, precedes each drop of entries that were handed off.
+	ObserveDrop func([]blockstore.Entry)
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Service is one node's part of repair, scrub and cluster status.
@@ -129,6 +131,8 @@ type Service struct {
 	isFilling atomic.Bool
 	// lossTokens maps each id.Node to its last compareRequest.LossToken.
 	lossTokens sync.Map
+	// runningCopies has a chan struct{} as a key from each fetch of blocks until they are stored. It is then closed.
+	runningCopies sync.Map
 
 	copiedBlockCount, copiedBytes, droppedBlockCount, lookupCount atomic.Uint64
 }

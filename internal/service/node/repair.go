@@ -17,7 +17,8 @@ const scrubPublishTimeout = 30 * time.Second
 func (p *process) openRepair() error {
 	p.repair.Store(repair.NewService(repair.Config{
 		Boot: p.self.Boot, Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables,
-		Store: p.blocks, Server: p.poolServer, Client: p.pool, Index: p.index, OpenReader: p.openImportReader, IsSweeping: p.collector.IsSweeping,
+		Store: p.blocks, Server: p.poolServer, Client: p.pool, Index: p.index, OpenReader: p.openImportReader,
+		IsSweeping: p.collector.IsSweeping, ObserveDrop: p.collector.ObserveDrop,
 		ListAbsentAtSources: func(ctx context.Context, imports []id.Move, hashes []block.Hash) ([]block.Hash, error) {
 			return p.moves.Gateway.ListAbsentAtSources(ctx, imports, hashes)
 		},

@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/store/hashindex"
@@ -80,6 +81,8 @@ type Store struct {
 	mutex   sync.RWMutex
 	engine  *engine // nil while failure is set
 	failure error
+	// recovery is that of the newest engine.
+	recovery Recovery
 	// isUnwritable is set while no disk accepts writes. Reads continue.
 	isUnwritable        bool
 	availabilityChanged chan struct{}
@@ -160,8 +163,25 @@ func (s *Store) acquireEngine() (*engine, error) {
 func (s *Store) setEngine(e *engine, failure error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.engine, s.failure = e, failure
+	if s.engine, s.failure = e, failure; e != nil {
+		s.recovery = Recovery{Number: s.recovery.Number + 1, MinimumStamp: e.index.minimumStamp}
+	}
 	s.signalAvailabilityChange()
+}
+
+// Recovery describes one opening of a store's files, at its start, after a failure or for a change of its disks.
+type Recovery struct {
+	// Number counts from 1 in each process.
+	Number uint64
+	// MinimumStamp is the value to which this or an earlier recovery has raised all stamps.
+	MinimumStamp id.Generation
+}
+
+// GetRecovery returns the last successful recovery.
+func (s *Store) GetRecovery() Recovery {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.recovery
 }
 
 // signalAvailabilityChange requires s.mutex.
