@@ -35,7 +35,7 @@ An overloaded node does not [poll](../docs/architecture.md#threads). [Separate r
 ## On separate machines
 
 Three runs of release 0.2.0 used five or six virtual machines in three zones, with 8 GiB of ext4 each. Every machine ran a node, a recorder, `varve bench` with peaks of
-ten times the mean load, and a second checker that shares no code with Varve. Each run had about 90 s of load. A node's [log tails](../docs/log-tails.md) reached 574 MiB.
+ten times the mean load, and a second checker that shares no code with Varve. Each run had about 90 s of load. A node's [log tails](../docs/scheduling.md#log-tails) reached 574 MiB.
 
 | Run | Faults | Healthy after the load |
 | --- | --- | --- |

@@ -52,3 +52,25 @@ The remaining difference in p99 was not traced.
 - Destage reads one volume at a time. Only records within 16 KiB of each other share a disk read, so a slow volume costs one read per record.
 - At 1x, a profile of the busiest node had 1.3% of its CPU time in resolving and hashing batches, 1.0% in their puts, 0.6% in applying catalog transactions, and under 0.4% in publishes. Larger batches would gain nothing measurable.
 - On a disk of 8 GiB the budget is about 0.55 GB, or 37 s of 10x without any destage. Three log copies and three pool copies of 80 s would take 7.2 GB.
+
+## Measurements
+
+```sh
+TMPDIR=/dev/shm go test ./test/faults -run LongTail -full-size -v
+```
+
+Seconds from the command until another node has served a write and reads, with a tail of 896 MiB in writes of 8 KiB. Three runs on five nodes that share 32 busy cores, on tmpfs:
+
+| Command | Seconds |
+| --- | --- |
+| Forced attach | 0.17 to 0.26 |
+| Detach and attach | 0.36 to 0.41 |
+| Forced attach, after the writer and one more node were killed | 0.9 to 1.4 |
+| Restore and attach | 2.6 to 3.8 |
+| Snapshot and forced attach | 2.0 to 4.8 |
+| Move without a warm-up, and attach. The source accepts writes until its tail is short. | 2.4 to 4.5 |
+
+Partial-block writes make destage read the earlier writes to their blocks, in one pass over the log. It repeats a batch if those records are published during that pass; the warning `log records are already published` is harmless.
+With 30% of such writes on [overloaded machines](campaign-results.md#on-separate-machines), a restore into the tail took up to 16 s, and up to 50 s with a nearly full pool.
+
+A node that starts reads all its log files, so a long log delays it: 5.9 s for 2 GiB on a busy virtual disk (`go test ./internal/store/logstore -run - -bench OpenLongLog`).

@@ -18,7 +18,7 @@ The rows are three alternating rounds.
 
 The capped run with 30 ms had 31% of steal time. Within a burst, the disks write 3.0 bytes per byte; 0.1.0 wrote 5.5 to 5.8.
 At 1x, a write costs 1,500 µs of CPU and 6.8 disk bytes per byte, against 2,150 and 8.5. Those figures omit the third round, in which one node had not drained after 25 s.
-Destage [resumes after 25 s](../../docs/log-tails.md#when-destage-runs) of a burst. No longer burst was measured with that bound; 10x for 80 s [probably misses its goal](../bugs/deferred-destage-delays-encryption-alert.md) of 3.
+Destage [resumes after 25 s](../../docs/scheduling.md#log-tails) of a burst. No longer burst was measured with that bound; 10x for 80 s [probably misses its goal](../bugs/deferred-destage-delays-encryption-alert.md) of 3.
 
 ## Beside other work
 
