@@ -74,3 +74,21 @@ Compiling and linking all tests without a cache takes 12.5 CPU minutes. CI has n
 `TestRestoreOfTheFirstReleaseReportsAnArrivalAndKeepsTheOlderCopy` took the rename of one volume for the end of the replay, and once found no warning about the other.
 A selection of owners that overlaps `cluster pair` already asks the new peer and renames; the replay with that peer follows. With a delay of 3 s before the selection, the test failed 4 of 4 runs.
 It now waits for the same warning, and passed 4 of 4 with that delay.
+
+## A rollback that showed a later write: unexplained
+
+On one machine, `TestWaitingRollbackOverwritesNoLaterRequest` failed in both runs of its whole package (`16508201`, `ffec88dd`). After a restore to an instant between two writes 1 ms apart, the volume read as the later one.
+The audit log had the right instant. There, 12 runs alone passed, as did 288 views and 228 restores between such writes. On another machine, both commits passed the whole package, and the next one 30 runs at a load average of up to 680.
+
+| Guess | Check | Result |
+| --- | --- | --- |
+| An earlier test's failure, which preceded both | The same failure, then this test | Passed |
+| A read returns a pooled buffer that it has not filled | Read each completion of `tail.Read` and `StartGetMany` | None skips a block |
+| The old writer's publish follows the restore | Read the publisher's retries | They drop published sequences, and require the epoch |
+| The tail of a restore on a full pool has one record too many | Read `replayTimeline` | It ends at the last replayed record |
+| The estimate of cluster time is too early | Read the probes and the boot clock | Its upper bound is never below a voter's clock |
+| The wall clock stepped | Sampled its offset to the monotonic clock on both machines, though not during a failure | No step |
+| The first machine's virtual cores disagreed about the time | That machine no longer exists | Not checked |
+
+An error of 0.3 ms between the test's clock and the node's suffices, and the guarantees allow for that. It is the only guess left, and no finding.
+The test now logs the history and the view of each instant when it fails, which separates a stamp from a restore and a read.

@@ -24,6 +24,11 @@ func TestWaitingRollbackOverwritesNoLaterRequest(t *testing.T) {
 		attachment.WriteBytes(t, 0, []byte(content))
 		instants = append(instants, harness.FormatTime(time.Now()))
 	}
+	defer func() {
+		if t.Failed() {
+			logHistory(t, cluster, volume.id, instants)
+		}
+	}()
 	startRollback := func(target string) {
 		f.RunKubectl("annotate", "pvc", "orders", "--namespace", "shop", "varve.io/rollback-to="+target)
 		harness.WaitUntil(t, "the request is accepted", func() bool { return f.getAnnotation("shop", "orders", "rollback-to") == "" })
@@ -57,4 +62,12 @@ func TestWaitingRollbackOverwritesNoLaterRequest(t *testing.T) {
 	cluster.Run(t, "volume", "restore", volume.id, "--force", "--to", instants[2])
 	require.Contains(t, waitForStatus(), "Failed")
 	cluster.AttachVolume(t, volume.id).RequireContent(t, 0, []byte("third"))
+}
+
+// logHistory tells a wrong stamp, which the views show too, from a wrong restore or read.
+func logHistory(t *testing.T, cluster *harness.Cluster, volume string, instants []string) {
+	t.Log(cluster.Run(t, "volume", "history", volume, "--json"))
+	for _, instant := range append(instants, harness.FormatTime(time.Now())) {
+		t.Logf("content at %s: %q", instant, cluster.AttachVolume(t, volume, "--at", instant).ReadBytes(t, 0, 5))
+	}
 }
