@@ -6,7 +6,7 @@ Found by a model testing connectors. A write in flight got `EIO` when the kill w
 
 **Fix.** The server touches each page of the buffer, or of the reply, just before the system call. `mlock` was rejected, because it prevents neither migration nor the faults of NUMA balancing. `splice` would avoid user pages altogether, but a request of 1 MiB needs a pipe above the default limit, and existing connections have negotiated that size. One window remains: the kernel unmaps a page during the call itself, and SIGKILL is pending at that moment.
 
-**Cost:** 2.3 µs per read of `/dev/fuse`, in one microbenchmark on a loaded machine.
+**Cost:** 2.3 µs per read of `/dev/fuse`, in one microbenchmark on a loaded machine. [Locked buffers](../device-latency.md#locked-buffers) have since removed it.
 
 **Test:** `TestRequestIsReadIntoResidentMemory`, `TestReplyIsWrittenFromResidentMemory`.
 

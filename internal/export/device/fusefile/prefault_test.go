@@ -2,6 +2,8 @@ package fusefile
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"runtime"
 	"testing"
@@ -38,14 +40,38 @@ func countAbsentPages(t *testing.T, memory []byte) int {
 }
 
 func TestRequestIsReadIntoResidentMemory(t *testing.T) {
+	for range len(getLockedBuffers()) {
+		message, err := readMessage(openNullDevice(t))
+		require.NoError(t, err)
+		defer message.release()
+		require.Nil(t, message.pooled)
+		memory := message.bytes[:requestBufferSize]
+		require.ErrorIs(t, unix.Madvise(memory, unix.MADV_DONTNEED), unix.EINVAL, "the pages are not locked")
+		require.Zero(t, countAbsentPages(t, memory))
+	}
 	memory := mapUntouchedMemory(t, bufferpool.ComputeCapacity(requestBufferSize))
 	pooled := &bufferpool.Buffer{Bytes: memory}
 	pooled.Release()
 	message, err := readMessage(openNullDevice(t))
 	require.NoError(t, err)
-	require.Same(t, pooled, message)
+	require.Same(t, pooled, message.pooled)
 	require.Zero(t, countAbsentPages(t, memory[:requestBufferSize]))
 	runtime.KeepAlive(pooled)
+}
+
+func TestLockedMemoryIsExemptFromNUMABalancing(t *testing.T) {
+	memory, err := mapLockedMemory(os.Getpagesize())
+	if errors.Is(err, unix.EPERM) {
+		t.Skip("the process may not lock memory or set its policy")
+	}
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, unix.Munmap(memory)) })
+	policies, err := os.ReadFile("/proc/self/numa_maps")
+	if errors.Is(err, os.ErrNotExist) {
+		t.Skip("the kernel has no NUMA support")
+	}
+	require.NoError(t, err)
+	require.Contains(t, string(policies), fmt.Sprintf("%x local ", unsafe.Pointer(&memory[0])))
 }
 
 func TestReplyIsWrittenFromResidentMemory(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/bufferpool"
 	"github.com/varve-storage/varve/internal/export/blockio"
 	"github.com/varve-storage/varve/internal/sys/poller"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
@@ -81,11 +80,11 @@ func (s *Server) Close() error {
 
 // receiveRequests dispatches the started writes before it waits, so that writes which arrive together are sent together.
 func (s *Server) receiveRequests() error {
-	var message *bufferpool.Buffer
+	var message requestBuffer
 	read := func(descriptor int) (_ int, err error) {
 		state := s.refusals.getState()
 		message, err = readMessage(descriptor)
-		s.refusals.noteRead(state, message != nil)
+		s.refusals.noteRead(state, message.bytes != nil)
 		if errors.Is(err, unix.EAGAIN) && s.queue.NeedsDispatch() {
 			return 0, nil // Dispatch must run outside this function, because a completion may call Close, which waits for it.
 		}
@@ -95,30 +94,29 @@ func (s *Server) receiveRequests() error {
 		if _, err := s.connection.ReadWith(read); err != nil {
 			return err
 		}
-		if message == nil {
+		if message.bytes == nil {
 			s.queue.Dispatch()
 			continue
 		}
 		// A device has one request buffer, and the Backend a copy of a write that waits. To wait for
 		// that memory would let the devices whose writes are delayed stop the reads of all others.
-		usedBytes := int64(cap(message.Bytes) + len(message.Bytes))
+		usedBytes := int64(cap(message.bytes) + len(message.bytes))
 		s.memory.Buffers.AddUsage(usedBytes)
-		s.handleMessage(message.Bytes)
-		message.Release()
+		s.handleMessage(message.bytes)
+		message.release()
 		s.memory.Buffers.Release(usedBytes)
 	}
 }
 
 // readMessage takes a buffer per call, so that an idle device has none.
-func readMessage(connection int) (*bufferpool.Buffer, error) {
-	buffer := bufferpool.Get(requestBufferSize)
-	prefaultForWriting(buffer.Bytes)
-	length, err := unix.Read(connection, buffer.Bytes)
+func readMessage(connection int) (requestBuffer, error) {
+	buffer := takeRequestBuffer()
+	length, err := unix.Read(connection, buffer.bytes)
 	if err != nil {
-		buffer.Release()
-		return nil, err
+		buffer.release()
+		return requestBuffer{}, err
 	}
-	buffer.Bytes = buffer.Bytes[:length]
+	buffer.bytes = buffer.bytes[:length]
 	return buffer, nil
 }
 
