@@ -51,12 +51,14 @@ type rootChecker struct {
 	result        rootScrubResult
 	options       walkOptions
 	sourceFailure atomic.Pointer[error]
+	// ensurePin precedes each repair. Without a pin, a put could bring back purged data that an erasure has swept.
+	ensurePin func() error
 	// unreachableHolders maps an id.Node to the time.Time at which a lookup did not reach it.
 	unreachableHolders sync.Map
 }
 
-func (s *Service) checkRoots(ctx context.Context, base block.Hash, roots []block.Hash, imports []id.Move, options walkOptions) rootScrubResult {
-	c := &rootChecker{Service: s, imports: imports, options: options, visited: map[block.Hash]struct{}{}}
+func (s *Service) checkRoots(ctx context.Context, base block.Hash, roots []block.Hash, imports []id.Move, options walkOptions, ensurePin func() error) rootScrubResult {
+	c := &rootChecker{Service: s, imports: imports, options: options, ensurePin: ensurePin, visited: map[block.Hash]struct{}{}}
 	table := s.config.Tables.GetTable()
 	hashesPerCheck := min(checkedHashesPerNode*len(table.GetNodes()), maxHashesPerCheck)
 	visitHash := func(hash block.Hash) {
@@ -179,6 +181,9 @@ func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Ha
 
 // repairBlocks puts the readable blocks again, and classifies the others.
 func (c *rootChecker) repairBlocks(ctx context.Context, hashes []block.Hash, copyCounts map[block.Hash]int) error {
+	if err := c.ensurePin(); err != nil {
+		return err
+	}
 	blocks := make([]block.Block, len(hashes))
 	deliver := func(index int, content []byte) { blocks[index] = block.New(content) }
 	failures := c.readBlocks(ctx, hashes, deliver)

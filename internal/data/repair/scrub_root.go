@@ -104,7 +104,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 		return rootScrubResult{}, err
 	}
 	if root.Series != nil {
-		return s.checkRoots(ctx, root.Base, root.Series.Roots, root.Series.Imports, root.walkOptions), ctx.Err()
+		return s.checkSeries(ctx, root), ctx.Err()
 	}
 	pinID := id.NewRandom[id.Pin]()
 	defer s.removePin(pinID) // Also after an error, since the outcome may be unknown.
@@ -118,7 +118,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 	if root.isStandby = root.hasFeed(); root.isStandby {
 		pin.Imports = []id.Move{root.Pin.Feed}
 	}
-	result := s.checkRoots(ctx, root.Base, []block.Hash{pin.Root}, pin.Imports, root.walkOptions)
+	result := s.checkRoots(ctx, root.Base, []block.Hash{pin.Root}, pin.Imports, root.walkOptions, func() error { return nil })
 	if _, err = s.config.Catalog.GetPin(ctx, pinID); errors.Is(err, catalog.ErrNotFound) {
 		return rootScrubResult{}, errPinExpired
 	}

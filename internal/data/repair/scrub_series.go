@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -38,13 +39,30 @@ func groupIntoSeries(references []rootReference) (groups [][]rootReference, othe
 	return groups, others
 }
 
+// checkSeries pins one root of the volume once it finds something to repair. That makes an erasure warn of the walk.
+func (s *Service) checkSeries(ctx context.Context, root rootReference) rootScrubResult {
+	var pinID id.Pin
+	result := s.checkRoots(ctx, root.Base, root.Series.Roots, root.Series.Imports, root.walkOptions, sync.OnceValue(func() error {
+		pinID = id.NewRandom[id.Pin]()
+		pin, err := s.pinRoot(ctx, pinID, root)
+		if err == nil && pin.Root.IsZero() {
+			err = fmt.Errorf("volume %s was purged", root.Volume)
+		}
+		return err
+	}))
+	if pinID != 0 {
+		s.removePin(pinID)
+	}
+	return result
+}
+
 // scrubSeries reports whether all of snapshots are intact. Otherwise each needs a walk of its own.
 func (c *clusterScrub) scrubSeries(ctx context.Context, shard uint64, snapshots []rootReference) (isIntact bool, err error) {
 	series := &snapshotSeries{Imports: snapshots[0].Snapshot.Imports}
 	for _, reference := range snapshots {
 		series.Roots = append(series.Roots, reference.Snapshot.Root)
 	}
-	result, err := c.requestWalk(ctx, shard, rootReference{Description: snapshots[0].Description, Volume: snapshots[0].Volume, Series: series, Base: snapshots[0].Base})
+	result, err := c.requestWalk(ctx, shard, rootReference{Description: snapshots[0].Description, Volume: snapshots[0].Volume, Snapshot: snapshots[0].Snapshot, Series: series, Base: snapshots[0].Base})
 	isIntact = len(result.Lost) == 0 && result.UnavailableCount == 0 && result.RemoteCount == 0 && result.Failure == ""
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -122,6 +122,34 @@ func TestSnapshotsOfAVolumeShareOneWalk(t *testing.T) {
 	require.Contains(t, report.Problems[0], "snapshot s7 ")
 }
 
+func TestSharedWalkRepairsOnlyWhileItsSnapshotExists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{})
+		volume, blocks := f.createVolume()
+		snapshot := catalog.Snapshot{Volume: volume.ID, Name: "s", Root: volume.Root}
+		require.NoError(t, f.Catalog.CreateSnapshot(f.ctx, snapshot))
+		require.NoError(t, f.Catalog.RemoveVolume(f.ctx, volume))
+		roots, err := f.Catalog.ListRoots(f.ctx)
+		require.NoError(t, err)
+		// A sweep of the snapshot's blocks passes through this state.
+		walkWithOneCopy := func() (isIntact bool) {
+			for _, name := range f.ListCopies(blocks[0].Hash)[1:] {
+				f.deleteCopy(name, blocks[0].Hash)
+			}
+			isIntact, err := f.getService("n0").newClusterScrub(walkOptions{}).scrubSeries(f.ctx, 0, listRootReferences(roots))
+			require.NoError(t, err)
+			return isIntact
+		}
+		require.True(t, walkWithOneCopy())
+		require.Len(t, f.ListCopies(blocks[0].Hash), 3)
+
+		require.NoError(t, f.Catalog.RemoveSnapshot(f.ctx, volume.ID, snapshot.Name))
+		require.False(t, walkWithOneCopy())
+		require.Len(t, f.ListCopies(blocks[0].Hash), 1)
+		require.Zero(t, f.scrubCluster().CheckedBlockCount)
+	})
+}
+
 func TestScrubWithDownNodeRestoresThreeCopiesAndClaimsNoLoss(t *testing.T) {
 	f, holders := newSinglePartitionFixture(t)
 	_, blocks := f.createVolume()
