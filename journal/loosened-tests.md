@@ -34,3 +34,14 @@ a wrong result, was examined again. One hid a [bug](bugs/node-that-restarts-duri
 | `SkipIdentityCheck` with a wrong resolution | The simulation, with swapped addresses |
 
 Clean simulation runs therefore still say little about these rules.
+
+## After release 0.2.0
+
+A model that wrote none of these changes read those to the tests of the stores, the pool, the scheduler, volumes, faults and the simulation.
+
+| Commit | What was weaker | Outcome |
+| --- | --- | --- |
+| f9e07128 | The bounds of a backlog were no longer checked at 100 times the usual latency. | Restored, beside the congested node. |
+| eedb1921 | The share of a late flow was checked for repair instead of bulk writes. | Both again, except bulk writes beside those of peers, which their senders' windows now limit. |
+| 49432ad9 | The block store's model, power loss and concurrency tests call a helper that rewrites all garbage, so none reached an erasure. | All three now erase too. |
+| 3ff2ba6a | Another volume fills half of the pool before the rewrites beside a steady volume. | Kept. The old workload passed 3 of 3 runs on two loaded cores, and with rewrites limited to 6 MiB/s. Of three runs that shared one core, one timed out, and in one the pool filled up 16 s after the rewrites were refused. That order is right, so the old test depended on the machine's speed. |

@@ -38,8 +38,10 @@ func putWithSparseGarbage(t testingT, store *Store) (kept, dropped []block.Block
 // countRemnants returns how many of blocks have their first or last 32 bytes in a pack.
 func countRemnants(t testingT, store *Store, blocks []block.Block) (count int) {
 	var content []byte
-	for _, path := range listFiles(t, store.config.FS, store.config.Directories[0], ".pack") {
-		content = append(content, readFile(t, store.config.FS, path)...)
+	for _, directory := range store.config.Directories {
+		for _, path := range listFiles(t, store.config.FS, directory, ".pack") {
+			content = append(content, readFile(t, store.config.FS, path)...)
+		}
 	}
 	for _, b := range blocks {
 		if bytes.Contains(content, b.Encoded[1:33]) || bytes.Contains(content, b.Encoded[len(b.Encoded)-32:]) {

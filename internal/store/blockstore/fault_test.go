@@ -53,7 +53,7 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 		acknowledged = image{blocks: retained, stamp: stamp}
 		mutex.Unlock()
 		_, err := store.Sweep(t.Context(), AllHashes, stamp, markNothing)
-		require.NoError(t, err)
+		require.NoError(t, errors.Join(err, store.EraseGarbage(t.Context())))
 		require.NoError(t, rewriteAllGarbage(t.Context(), store))
 	}
 	rebuildIndex(t, store)

@@ -184,6 +184,14 @@ func TestOperationsAndCrashesMatchModel(t *testing.T) {
 				require.NoError(t, rewriteAllGarbage(t.Context(), store))
 				require.Zero(t, store.GetUsage().GarbageBytes)
 			},
+			"erase": func(t *rapid.T) {
+				require.NoError(t, store.EraseGarbage(t.Context()))
+				for index := range universe {
+					if _, err := store.GetEntry(universe[index].Hash); err != nil && universe[index].Encoded.IsRawBlock() {
+						require.Zero(t, countRemnants(t, store, universe[index:][:1]))
+					}
+				}
+			},
 			"recover": func(t *rapid.T) {
 				if rapid.IntRange(0, 3).Draw(t, "kind") == 3 {
 					rebuildIndex(t, store)
@@ -233,6 +241,7 @@ func runConcurrentWorkload(t *testing.T, store *Store) {
 			return errors.Join(err, rewriteAllGarbage(t.Context(), store))
 		})
 		tasks.Go(func() error { return rewriteAllGarbage(t.Context(), store) })
+		tasks.Go(func() error { return store.EraseGarbage(t.Context()) })
 		tasks.Go(func() error {
 			_, summaryError := store.Summarize(HashRange{Last: uint64(generation) * (AllHashes.Last / 20)})
 			_, scrubError := store.Scrub(t.Context())

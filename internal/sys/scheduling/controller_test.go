@@ -214,19 +214,25 @@ func TestLatencyOfOtherCauseBecomesTheReference(t *testing.T) {
 	})
 }
 
-func TestBacklogStaysWithinItsBoundsOnACongestedNode(t *testing.T) {
+func TestBacklogStaysWithinItsBoundsAtAnyLatency(t *testing.T) {
+	// The deferral ends on a node whose commits are slow for another reason, so that backlog does not stay at its target.
+	checkBacklogBounds(t, 0, func(n *modelNode) { n.roundTrip *= 100 })
+	checkBacklogBounds(t, 6, func(n *modelNode) { n.commitsPerStep, n.diskBytesPerSecond = 30, 200<<20 })
+}
+
+func checkBacklogBounds(t *testing.T, expectedSeconds float64, slowCommits func(*modelNode)) {
 	const arrivalRate, interval = 10 << 20, 100 * time.Millisecond
 	for _, backlog := range []Backlog{{MaxAge: 8 * time.Second}, {MaxBytes: 8 * arrivalRate}} {
 		runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
-			n.commitsPerStep, n.diskBytesPerSecond = 30, 200<<20
+			slowCommits(n)
 			n.runSteps(time.Second)
 			for range 300 {
-				backlog.Bytes += int64((arrivalRate - n.runSteps(interval).mibPerSecond*(1<<20)) * interval.Seconds())
+				backlog.Bytes = max(0, backlog.Bytes+int64((arrivalRate-n.runSteps(interval).mibPerSecond*(1<<20))*interval.Seconds()))
 				backlog.OldestTime = time.Now().Add(-time.Duration(backlog.Bytes) * time.Second / arrivalRate)
 				n.flow.SetBacklog(backlog)
 				require.Less(t, backlog.Bytes, int64(8*arrivalRate))
 			}
-			require.InEpsilon(t, 6*arrivalRate, backlog.Bytes, 0.05)
+			require.InDelta(t, expectedSeconds, float64(backlog.Bytes)/arrivalRate, 0.3)
 		})
 	}
 }

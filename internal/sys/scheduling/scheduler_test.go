@@ -136,19 +136,22 @@ func TestOnlyConsecutiveBulkWritesWait(t *testing.T) {
 
 func TestLateFlowReceivesItsShareAtOnce(t *testing.T) {
 	for name, c := range map[string]struct {
+		class         Class
 		selectRival   func(*Scheduler) *Flow
 		expectedShare float64
 	}{
-		"flow":  {func(s *Scheduler) *Flow { return s.NewFlow(ClassRepair) }, 0.5},
-		"peers": {func(s *Scheduler) *Flow { return s.classes[ClassRepair].peerFlow }, 0.5},
-		"bulk":  {func(s *Scheduler) *Flow { return s.NewFlow(ClassBulk) }, 0.8},
+		"repair beside repair": {ClassRepair, func(s *Scheduler) *Flow { return s.NewFlow(ClassRepair) }, 0.5},
+		"repair beside peers":  {ClassRepair, func(s *Scheduler) *Flow { return s.classes[ClassRepair].peerFlow }, 0.5},
+		"repair beside bulk":   {ClassRepair, func(s *Scheduler) *Flow { return s.NewFlow(ClassBulk) }, 0.8},
+		"bulk beside bulk":     {ClassBulk, func(s *Scheduler) *Flow { return s.NewFlow(ClassBulk) }, 0.5},
+		"bulk beside repair":   {ClassBulk, func(s *Scheduler) *Flow { return s.NewFlow(ClassRepair) }, 0.2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newBusyScheduler(t)
 				rival := startWork(t, c.selectRival(s), QuantumBytes)
 				time.Sleep(probePeriod)
-				late, earlierBytes := startWork(t, s.NewFlow(ClassRepair), QuantumBytes), rival.Load()
+				late, earlierBytes := startWork(t, s.NewFlow(c.class), QuantumBytes), rival.Load()
 				time.Sleep(probePeriod)
 				require.InEpsilon(t, c.expectedShare, float64(late.Load())/float64(late.Load()+rival.Load()-earlierBytes), 0.1)
 			})
