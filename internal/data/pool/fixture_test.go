@@ -32,11 +32,12 @@ type storeHooks struct {
 
 type fixture struct {
 	*pooltest.Cluster
-	t        *testing.T
-	ctx      context.Context
-	hooks    atomic.Pointer[storeHooks]
-	getCount atomic.Int64
-	hookRuns sync.WaitGroup
+	t     *testing.T
+	ctx   context.Context
+	hooks atomic.Pointer[storeHooks]
+	// getCount and putCount count the blocks of all store calls.
+	getCount, putCount atomic.Int64
+	hookRuns           sync.WaitGroup
 }
 
 type hookedStore struct {
@@ -68,6 +69,7 @@ func (s hookedStore) StartGetMany(hashes []block.Hash, done func([]block.Encoded
 }
 
 func (s hookedStore) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options blockstore.PutOptions) error {
+	s.fixture.putCount.Add(int64(len(blocks)))
 	if hook := s.fixture.hooks.Load().beforePut; hook != nil && options.Reserve == blockstore.NoReserve {
 		if err := hook(s.name); err != nil {
 			return err

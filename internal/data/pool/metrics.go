@@ -7,7 +7,7 @@ import (
 
 type clientMetrics struct {
 	cacheHits, fetchedBlocks, hedgedGets, searchedBlocks, corruptCopies prometheus.Counter
-	putBlocks, putMessages, spareCopies                                 prometheus.Counter
+	putBlocks, putMessages, spareCopies, repeatedBlocks                 prometheus.Counter
 	putSeconds                                                          prometheus.Histogram
 }
 
@@ -25,6 +25,7 @@ func newClientMetrics(registerer prometheus.Registerer) clientMetrics {
 		putBlocks:      newCounter("varve_pool_put_blocks_total", "Blocks of completed puts."),
 		putMessages:    newCounter("varve_pool_put_messages_total", "Put messages sent."),
 		spareCopies:    newCounter("varve_pool_spare_copies_total", "Copies sent to a spare instead of an owner."),
+		repeatedBlocks: newCounter("varve_pool_repeated_blocks_total", "Blocks that a put sent again after a repair, a restart or a new table."),
 		putSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "varve_pool_put_seconds", Help: "Duration of completed puts.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),

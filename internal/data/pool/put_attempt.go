@@ -30,6 +30,7 @@ type putAttempt struct {
 	blocks  []block.Block
 	options PutOptions
 	delay   putDelay
+	start   time.Duration // A value of readMonotonic.
 
 	copies          []copyState // By index into blocks.
 	incompleteCount int
@@ -38,15 +39,15 @@ type putAttempt struct {
 	grant               *scheduling.Grant
 	answers             putAnswers
 	failures            map[placement.NodeIndex]targetFailure
-	lastRepairStart     time.Duration // The maximum of putBatch.lastRepairStart.
 }
 
+// completeCopies returns nil once every block has three copies, or the table has changed.
 func (a *putAttempt) completeCopies(ctx context.Context) error {
 	checkTimer, expedited := time.NewTimer(a.getCheckInterval()), a.options.Flow.Expedited()
 	defer checkTimer.Stop()
 	for needsPlan := true; a.incompleteCount > 0; {
 		if a.client.config.Tables.GetTable() != a.routing.table {
-			return errRoutingChanged
+			return nil
 		}
 		if needsPlan {
 			if err := a.planCopies(); err != nil {
@@ -74,9 +75,6 @@ func (a *putAttempt) completeCopies(ctx context.Context) error {
 			checkTimer.Reset(a.markOverdueBatches())
 			needsPlan = len(a.failures) > 0 || slices.ContainsFunc(a.dispatched, func(batch *putBatch) bool { return batch.isOverdue })
 		}
-	}
-	if a.hasRestartedHolder() {
-		return errRoutingChanged
 	}
 	return nil
 }
@@ -181,7 +179,7 @@ func (a *putAttempt) markOverdueBatches() (delay time.Duration) {
 
 func (a *putAttempt) applyAnswers(ctx context.Context) (hasFailure bool, err error) {
 	for _, batch := range a.answers.takeBatches() {
-		batch.isAnswered, a.lastRepairStart = true, max(a.lastRepairStart, batch.lastRepairStart)
+		batch.isAnswered = true
 		switch {
 		case errors.Is(batch.err, ErrInvalidBlock):
 			// The invalid block may belong to another put in the same message.
@@ -209,6 +207,7 @@ func (a *putAttempt) updateCopies(batch *putBatch) error {
 	isFull := errors.Is(batch.err, errNodeFull)
 	for _, index := range batch.indexes {
 		state, slot := &a.copies[index], a.getSlot(index, batch.target)
+		state.overlapsRepair = state.overlapsRepair || batch.lastRepairStart >= a.start
 		if state.isComplete() {
 			continue
 		}
@@ -225,24 +224,6 @@ func (a *putAttempt) updateCopies(batch *putBatch) error {
 		}
 	}
 	return nil
-}
-
-// hasRestartedHolder reports whether a node restarted during the attempt and has
-// one of its copies. That node may have lost the copy and finished its repair
-// before the other copies arrived.
-func (a *putAttempt) hasRestartedHolder() bool {
-	members := a.client.config.Members.GetSnapshot()
-	if members == a.routing.members {
-		return false
-	}
-	for index, state := range a.copies {
-		for slot, target := range a.getTargets(index) {
-			if state.synced.hasSlot(slot) && a.routing.routes[target].hasRestarted(members) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (a *putAttempt) describeWait() string {

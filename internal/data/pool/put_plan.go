@@ -17,6 +17,8 @@ func (m slotMask) hasSlot(slot int) bool { return m&(1<<slot) != 0 }
 // copyState is the progress of one block. overdue is a subset of pending.
 type copyState struct {
 	pending, overdue, synced, refusedAsFull slotMask
+	// overlapsRepair means that a target has reported a Server.RecordRepairStart after the start of the attempt.
+	overlapsRepair bool
 }
 
 func (s copyState) isComplete() bool { return s.synced.countSlots() >= placement.OwnerCount }

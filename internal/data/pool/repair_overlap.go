@@ -15,7 +15,7 @@ const (
 
 // RecordRepairStart must precede this node's first answer to the repair of a new loss.
 // The lost copy may belong to a put whose other copies arrive after that answer, so
-// the clients repeat the puts that are in progress now.
+// the clients repeat this node's blocks of the puts that are in progress now, on all their holders.
 func (s *Server) RecordRepairStart() { s.lastRepairStart.Store(int64(readMonotonic())) }
 
 // encodeRepairAge returns the reply to a put whose blocks are stored.
