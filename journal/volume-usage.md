@@ -26,3 +26,10 @@ rolled back.
 
 The write rate is the one that space reservation stores at each publish. A slow volume publishes only every 20 s, which is two time constants, so the
 stored rate starts to decay only when a publish is overdue.
+
+## Measurements on 4,000 volumes
+
+One of 400 nodes made 3,300 catalog commits a minute, and the others 40. It was the coordinator: a volume of 16 MiB is stale after 8 MiB of writes, so each scan measured
+every busy volume, with page reads and a transaction. With 1,000 volumes it made 27 commits a second, and the others 0.9.
+A scan now measures at most a fiftieth of the volumes for drift, oldest first: 3.3 a second at any size above 800 volumes. A restore, clone, trim or large discard is still measured at the next scan.
+Measuring on the owners would have spread the reads, but left the transactions.

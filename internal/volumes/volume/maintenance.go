@@ -134,9 +134,9 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		case isExpired(volume, horizon) && !isPurged(volume), isTrimmable(volume) && horizon.Sub(volume.EarliestTime) >= trimDelay:
 			t.startTask(ctx, t.trims, volume.ID, func() error { return t.trimmer.applyVolumeRetention(ctx, volume, horizon) })
 		}
-		if t.usage.needsMeasurement(volume) {
-			t.startTask(ctx, t.measurements, volume.ID, func() error { return t.usage.correctUsage(ctx, volume.ID) })
-		}
+	}
+	for _, volume := range selectMeasurements(volumes) {
+		t.startTask(ctx, t.measurements, volume.ID, func() error { return t.usage.correctUsage(ctx, volume.ID) })
 	}
 	if err == nil {
 		err = t.closeLosses(ctx, volumes, members)

@@ -19,6 +19,11 @@ import (
 
 const (
 	measurementConcurrency = 8
+	// A scan measures one volume in driftedVolumeDivisor, or minDriftedCount, for the drift of their writes.
+	// Every publish makes a small, busy volume stale. See journal/volume-usage.md.
+	driftedVolumeDivisor, minDriftedCount = 50, 16
+	// Writes add a drift of about an eighth of the retained blocks. More than 1/invalidDriftDivisor has another cause.
+	invalidDriftDivisor = 4
 	// measurementTimeout ends a measurement that waits for an unavailable page.
 	measurementTimeout = 30 * time.Second
 	// maxMeasuredRangeCount bounds the expired ranges, the longest ones, whose surviving writes a measurement counts.
@@ -52,9 +57,21 @@ type usageMeter struct {
 	destage *destage.Service
 }
 
-// needsMeasurement excludes a volume whose index pages may be in another cluster.
-func (u *usageMeter) needsMeasurement(volume catalog.Volume) bool {
-	return volume.Usage.IsStale() && !isPurged(volume) && len(volume.Imports) == 0 && volume.Leaving == 0
+// selectMeasurements returns the volumes that one scan measures: those whose counts a restore, trim or discard has
+// invalidated, and then the drifted ones with the oldest measurements. It excludes a volume whose index pages may be in another cluster.
+func selectMeasurements(volumes []catalog.Volume) []catalog.Volume {
+	var invalid, drifted []catalog.Volume
+	for _, volume := range volumes {
+		switch usage := volume.Usage; {
+		case !usage.IsStale() || isPurged(volume) || len(volume.Imports) > 0 || volume.Leaving != 0:
+		case usage == nil || usage.DriftBlocks > usage.RetainedBlocks/invalidDriftDivisor:
+			invalid = append(invalid, volume)
+		default:
+			drifted = append(drifted, volume)
+		}
+	}
+	slices.SortFunc(drifted, func(a, b catalog.Volume) int { return cmp.Compare(a.Usage.MeasuredRevision, b.Usage.MeasuredRevision) })
+	return append(invalid, drifted[:min(len(drifted), max(len(volumes)/driftedVolumeDivisor, minDriftedCount))]...)
 }
 
 // correctUsage pins nothing. If the root is collected meanwhile, the next scan repeats it.
