@@ -20,7 +20,7 @@ import (
 const recountDelay = 500 * time.Millisecond
 
 // inventoryMethod takes the buckets whose keys the reply lists.
-var inventoryMethod = transport.Method{Code: 0x0845, Name: "handover.inventory"}
+var inventoryMethod = transport.Method{Code: 0x0845, Lane: transport.LaneRead, Name: "handover.inventory"}
 
 // inventory describes the readable parts of a node.
 type inventory struct {

@@ -31,11 +31,11 @@ const (
 )
 
 var (
-	saveMethod    = transport.Method{Code: 0x0840, Name: "handover.save"}
-	digestsMethod = transport.Method{Code: 0x0841, Name: "handover.digests"}
-	keysMethod    = transport.Method{Code: 0x0842, Name: "handover.keys"}
-	loadMethod    = transport.Method{Code: 0x0843, Name: "handover.load"}
-	fetchMethod   = transport.Method{Code: 0x0844, Name: "handover.fetch"}
+	saveMethod    = transport.Method{Code: 0x0840, Lane: transport.LaneRead, Name: "handover.save"}
+	digestsMethod = transport.Method{Code: 0x0841, Lane: transport.LaneRead, Name: "handover.digests"}
+	keysMethod    = transport.Method{Code: 0x0842, Lane: transport.LaneRead, Name: "handover.keys"}
+	loadMethod    = transport.Method{Code: 0x0843, Lane: transport.LaneRead, Name: "handover.load"}
+	fetchMethod   = transport.Method{Code: 0x0844, Lane: transport.LaneRead, Name: "handover.fetch"}
 )
 
 // Config configures a Store.
