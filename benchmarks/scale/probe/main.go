@@ -1,4 +1,4 @@
-// Command probe times a restore and uncached reads. Run it with -write on one machine,
+// Command probe times bulk writes, a restore and uncached reads. Run it with -write on one machine,
 // and then without on another, whose node has none of the volume's blocks in its cache.
 package main
 
@@ -15,13 +15,16 @@ import (
 	"os/exec"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/export/nbd"
 	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const (
-	volumeSize  = 160 << 20
+	volumeSize  = 512 << 20
+	writeDepth  = 16
 	requestSize = 1 << 20
 	// Random reads use the volume up to sequentialOffset, and sequential reads the rest.
 	sequentialOffset = 32 << 20
@@ -34,6 +37,16 @@ type result struct {
 	RestoreSeconds         float64           `json:"restore_seconds"`
 	RandomRead             bench.Percentiles `json:"random_read"`
 	SequentialMiBPerSecond float64           `json:"sequential_mib_per_second"`
+}
+
+type writeResult struct {
+	// PublishedMiBPerSecond includes the destage of the last write.
+	AcknowledgedMiBPerSecond float64 `json:"acknowledged_mib_per_second"`
+	PublishedMiBPerSecond    float64 `json:"published_mib_per_second"`
+}
+
+func computeMiBPerSecond(byteCount int, start time.Time) float64 {
+	return float64(byteCount>>20) / time.Since(start).Seconds()
 }
 
 type probe struct {
@@ -91,19 +104,27 @@ func (p probe) writeVolume(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = export.Close() }()
+	var writes errgroup.Group
+	writes.SetLimit(writeDepth)
+	start := time.Now()
 	for offset := block.Offset(0); offset < volumeSize; offset += requestSize {
-		if err := export.Write(ctx, offset, p.content[offset:][:requestSize]); err != nil {
-			return err
-		}
+		writes.Go(func() error { return export.Write(ctx, offset, p.content[offset:][:requestSize]) })
 	}
+	if err := writes.Wait(); err != nil {
+		return err
+	}
+	measured := writeResult{AcknowledgedMiBPerSecond: computeMiBPerSecond(volumeSize, start)}
 	if _, err := runVarve(ctx, "snapshot", "create", p.volume, "filled"); err != nil {
 		return err
 	}
+	measured.PublishedMiBPerSecond = computeMiBPerSecond(volumeSize, start)
 	if err := export.Zero(ctx, 0, volumeSize); err != nil {
 		return err
 	}
-	_, err = runVarve(ctx, "volume", "detach", p.volume)
-	return err
+	if _, err := runVarve(ctx, "volume", "detach", p.volume); err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(measured)
 }
 
 func (p probe) readAndVerify(ctx context.Context, export *nbd.Client, offset, length int) error {
@@ -148,6 +169,6 @@ func (p probe) measureReads(ctx context.Context) error {
 			return err
 		}
 	}
-	measured.SequentialMiBPerSecond = ((volumeSize - sequentialOffset) >> 20) / time.Since(start).Seconds()
+	measured.SequentialMiBPerSecond = computeMiBPerSecond(volumeSize-sequentialOffset, start)
 	return json.NewEncoder(os.Stdout).Encode(measured)
 }
