@@ -31,8 +31,10 @@ type fetch struct {
 	triedSlots                    uint64 // Bit mask of positions in the partition's holders.
 	outstandingCount              int8
 	absentCount                   int8
-	waiters                       []waiter
-	firstWaiter                   [1]waiter
+	// pacer has the first request of a spread prefetch.
+	pacer       *requestPacer
+	waiters     []waiter
+	firstWaiter [1]waiter
 }
 
 // waiter is one index of a call. A prefetch has no call.
@@ -54,14 +56,17 @@ func (c *Client) lockShard(hash block.Hash) *fetchShard {
 
 // joinFetch adds a waiter to a running fetch and returns nil, or returns a new
 // fetch that the caller must advance.
-func (c *Client) joinFetch(routing *routing, hash block.Hash, isShared bool, added waiter) *fetch {
+func (c *Client) joinFetch(routing *routing, hash block.Hash, isShared bool, added waiter, pacer *requestPacer) *fetch {
 	shard := c.lockShard(hash)
 	defer shard.mutex.Unlock()
 	if running := shard.byHash[hash]; running != nil && isShared {
 		running.waiters = append(running.waiters, added)
+		if added.call != nil && running.pacer != nil {
+			running.pacer.expediteRequests()
+		}
 		return nil
 	}
-	created := &fetch{hash: hash, routing: routing, isShared: isShared, firstWaiter: [1]waiter{added}}
+	created := &fetch{hash: hash, routing: routing, isShared: isShared, pacer: pacer, firstWaiter: [1]waiter{added}}
 	created.waiters = created.firstWaiter[:]
 	if isShared {
 		shard.byHash[hash] = created
@@ -69,13 +74,16 @@ func (c *Client) joinFetch(routing *routing, hash block.Hash, isShared bool, add
 	return created
 }
 
-// advanceFetches asks one more source for each unfinished fetch, in as few
-// requests as possible. All fetches rank equal holders in the same order, so
-// blocks that were put together are mostly read from adjacent records.
-// With mayBlock it submits the local disk reads itself, after every hedge timer has started.
+// advanceFetches asks one more source for each unfinished fetch.
 func (c *Client) advanceFetches(fetches []*fetch, kind getKind, mayBlock bool) {
+	sendRequests(c.planRequests(fetches, kind), mayBlock)
+}
+
+// planRequests claims one more source for each unfinished fetch, in as few requests as possible. All fetches
+// rank equal holders in the same order, so blocks that were put together are mostly read from adjacent records.
+func (c *Client) planRequests(fetches []*fetch, kind getKind) (requests []*getRequest) {
 	if len(fetches) == 0 {
-		return
+		return nil
 	}
 	order := holderOrder{kind: kind, now: time.Now(), seed: binary.LittleEndian.Uint64(fetches[0].hash[8:])}
 	if kind == smallGet && len(fetches) == 1 {
@@ -86,7 +94,6 @@ func (c *Client) advanceFetches(fetches []*fetch, kind getKind, mayBlock bool) {
 		current := new(fanOut)
 		fanOuts = [2]*fanOut{current, c.newestFanOut.Swap(current)}
 	}
-	var requests []*getRequest
 	openRequests := map[getSource]*getRequest{}
 	for _, pending := range fetches {
 		source, exists := c.claimNextSource(pending, order)
@@ -100,6 +107,11 @@ func (c *Client) advanceFetches(fetches []*fetch, kind getKind, mayBlock bool) {
 		}
 		request.fetches = append(request.fetches, pending)
 	}
+	return requests
+}
+
+// With mayBlock, sendRequests submits the local disk reads itself, after every hedge timer has started.
+func sendRequests(requests []*getRequest, mayBlock bool) {
 	for _, request := range requests {
 		request.startTimer()
 		if request.source.kind == sourceRemoteStore {

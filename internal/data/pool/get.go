@@ -103,7 +103,7 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 				continue
 			}
 		}
-		if created := c.joinFetch(routing, hashes[index], isShared, waiter{call, index}); created != nil {
+		if created := c.joinFetch(routing, hashes[index], isShared, waiter{call, index}, nil); created != nil {
 			created.isProbe, created.isScan = call.isProbe, selectGetKind(len(hashes), false) == largeGet
 			started = append(started, created)
 		}

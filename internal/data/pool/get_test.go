@@ -74,7 +74,7 @@ func TestConcurrentMissesAndPrefetchesReadOnce(t *testing.T) {
 			time.Sleep(time.Microsecond)
 			return nil
 		}})
-		client.Prefetch(pooltest.ListHashes(blocks[:50]))
+		client.Prefetch(pooltest.ListHashes(blocks[:50]), 0)
 		var readers errgroup.Group
 		for range 8 {
 			readers.Go(func() error { return pooltest.CheckReadable(f.ctx, client, pooltest.ListHashes(blocks[25:])) })

@@ -59,7 +59,7 @@ type GetOptions struct {
 
 // Prefetcher is a Reader that can fill a cache in the background. Client documents the methods.
 type Prefetcher interface {
-	Prefetch([]block.Hash)
+	Prefetch(hashes []block.Hash, spread time.Duration)
 	SizePrefetchBatch(previous PrefetchBatch) PrefetchBatch
 }
 

@@ -1,6 +1,10 @@
 package pool
 
-import "github.com/varve-storage/varve/internal/base/block"
+import (
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/block"
+)
 
 const (
 	// maxPrefetches bounds the blocks that Prefetch has in flight.
@@ -35,13 +39,14 @@ func (c *Client) SizePrefetchBatch(previous PrefetchBatch) PrefetchBatch {
 }
 
 // Prefetch starts to load blocks into the cache. It does not block, and ignores
-// the blocks that exceed its limit of blocks in flight.
-func (c *Client) Prefetch(hashes []block.Hash) {
+// the blocks that exceed its limit of blocks in flight. Its requests may take up to spread to start, until a get needs one of the blocks.
+func (c *Client) Prefetch(hashes []block.Hash, spread time.Duration) {
 	routing := c.router.getRouting()
 	if routing == nil {
 		return
 	}
 	var started []*fetch
+	pacer := new(requestPacer)
 	for _, hash := range hashes {
 		if c.cache.hasContent(hash) {
 			continue
@@ -50,11 +55,11 @@ func (c *Client) Prefetch(hashes []block.Hash) {
 			c.prefetchCount.Add(-1)
 			break
 		}
-		if created := c.joinFetch(routing, hash, true, waiter{}); created != nil {
+		if created := c.joinFetch(routing, hash, true, waiter{}, pacer); created != nil {
 			created.isScan = true
 			started = append(started, created)
 		}
 	}
 	c.cacheFillCount.Add(int64(len(started)))
-	c.advanceFetches(started, selectGetKind(len(started), false), false)
+	pacer.startRequests(c.planRequests(started, selectGetKind(len(started), false)), spread)
 }

@@ -41,3 +41,24 @@ func TestRepliesThatArriveInSuccessionAreNotHedged(t *testing.T) {
 		require.EqualValues(t, len(blocks), f.getCount.Load())
 	})
 }
+
+func TestSpreadPrefetchAsksOnePeerAtATimeUntilAGetNeedsIt(t *testing.T) {
+	const nodeCount = 40
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{NodeCount: nodeCount, PartitionCount: 256, CacheBytes: pool.DefaultCacheBytes})
+		blocks, client := f.putBlocks("n0", 1, 800), f.GetNode("n0").Client
+		var requestCount atomic.Int64
+		f.hooks.Store(&storeHooks{beforeSubmit: func(id.Node) { requestCount.Add(1) }})
+		client.Prefetch(pooltest.ListHashes(blocks[:400]), time.Minute)
+		synctest.Wait()
+		require.EqualValues(t, 1, requestCount.Load())
+		time.Sleep(time.Second)
+		require.EqualValues(t, 400, f.getCount.Load())
+
+		client.Prefetch(pooltest.ListHashes(blocks[400:]), time.Minute)
+		start := time.Now()
+		f.requireReadable("n0", blocks)
+		require.Zero(t, time.Since(start))
+		require.EqualValues(t, len(blocks), f.getCount.Load())
+	})
+}

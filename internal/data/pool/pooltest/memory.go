@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -67,7 +68,7 @@ func (m *Memory) SetGeneration(generation id.Generation) {
 func (m *Memory) RefreshGeneration(context.Context) error { return nil }
 
 // Prefetch does nothing: a Memory has no cache.
-func (m *Memory) Prefetch([]block.Hash) {}
+func (m *Memory) Prefetch([]block.Hash, time.Duration) {}
 
 // SizePrefetchBatch returns a constant size.
 func (m *Memory) SizePrefetchBatch(pool.PrefetchBatch) pool.PrefetchBatch {

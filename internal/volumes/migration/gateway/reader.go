@@ -175,7 +175,7 @@ func (r Reader) SizePrefetchBatch(previous pool.PrefetchBatch) pool.PrefetchBatc
 }
 
 // Prefetch starts to load blocks into the cache, behind demand reads. It does not block, and may ignore the request.
-func (r Reader) Prefetch(hashes []block.Hash) {
+func (r Reader) Prefetch(hashes []block.Hash, _ time.Duration) {
 	g := r.gateway
 	if g.config.Disabled.Prefetch || !g.prefetchSlots.TryAcquire(1) {
 		return

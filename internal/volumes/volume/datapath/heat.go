@@ -40,7 +40,7 @@ func (w *Writer) loadHeat() {
 	if reader, canPrefetch := image.Reader.(pool.Prefetcher); canPrefetch {
 		// A failure is left to the read that needs the blocks.
 		if hashes, err := image.View.ListHashes(w.ctx, firstBatch); err == nil {
-			reader.Prefetch(hashes)
+			reader.Prefetch(hashes, 0)
 		}
 	}
 	if filler, hasDiskCache := image.Reader.(pool.DiskCacheFiller); hasDiskCache {

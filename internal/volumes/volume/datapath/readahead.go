@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/data/pool"
@@ -20,6 +21,10 @@ const (
 	// reorderTolerance is how many requests away from its stream's position a read may
 	// be, because concurrent reads arrive out of order.
 	reorderTolerance = 4
+	// A stream that takes longer than minSpreadInterval between two prefetches spreads each over
+	// 1/spreadDivisor of the excess. It needs the blocks one interval later at the earliest.
+	minSpreadInterval = 50 * time.Millisecond
+	spreadDivisor     = 4
 )
 
 // stream is a run of sequential reads.
@@ -27,6 +32,8 @@ type stream struct {
 	start, position, prefetchedEnd block.Offset
 	readCount                      int
 	batch                          pool.PrefetchBatch
+	// prefetchTime is that of the last prefetch, or else of the first read.
+	prefetchTime time.Time
 }
 
 // computeWindow returns how far to prefetch beyond the position, and the least
@@ -53,7 +60,7 @@ func (r *readahead) observeRead(ctx context.Context, image tail.Image, offset bl
 		return
 	}
 	view := image.View
-	first, end := r.reserveWindow(reader, offset, block.Offset(length), block.Offset(view.SizeBytes()))
+	first, end, spread := r.reserveWindow(reader, offset, block.Offset(length), block.Offset(view.SizeBytes()))
 	if first == end {
 		return
 	}
@@ -62,36 +69,40 @@ func (r *readahead) observeRead(ctx context.Context, image tail.Image, offset bl
 		hashes := make([]block.Hash, end-first)
 		// A failure is left to the read that needs the blocks.
 		if view.Lookup(ctx, first, hashes) == nil {
-			reader.Prefetch(slices.DeleteFunc(hashes, block.Hash.IsZero))
+			reader.Prefetch(slices.DeleteFunc(hashes, block.Hash.IsZero), spread)
 		}
 	}()
 }
 
 // reserveWindow records a read and returns the blocks to prefetch. If the range is not
 // empty, releaseWindow must follow.
-func (r *readahead) reserveWindow(reader pool.Prefetcher, offset, length, volumeEnd block.Offset) (first, end block.Index) {
+func (r *readahead) reserveWindow(reader pool.Prefetcher, offset, length, volumeEnd block.Offset) (first, end block.Index, spread time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	current := r.selectStream(offset, length)
 	current.position = max(current.position, offset+length)
-	current.readCount++
+	if current.readCount++; current.readCount == 1 {
+		current.prefetchTime = time.Now()
+	}
 	if current.readCount < minSequentialReads || r.prefetchCount == streamCount {
-		return 0, 0
+		return 0, 0, 0
 	}
 	if current.batch.BlockCount == 0 {
 		current.batch = reader.SizePrefetchBatch(current.batch)
 	}
 	window, step := current.computeWindow()
 	if current.prefetchedEnd+step > current.position+window {
-		return 0, 0
+		return 0, 0, 0
 	}
 	first, end = max(current.position, current.prefetchedEnd).Index(), min(current.position+window, volumeEnd).Index()
 	if first >= end {
-		return 0, 0
+		return 0, 0, 0
 	}
 	current.prefetchedEnd, current.batch = end.Offset(), reader.SizePrefetchBatch(current.batch)
 	r.prefetchCount++
-	return first, end
+	spread = max(time.Since(current.prefetchTime)-minSpreadInterval, 0) / spreadDivisor
+	current.prefetchTime = time.Now()
+	return first, end, spread
 }
 
 func (r *readahead) releaseWindow() {

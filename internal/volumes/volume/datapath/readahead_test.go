@@ -3,6 +3,8 @@ package datapath
 import (
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +15,7 @@ import (
 // fixedPrefetcher is a constant batch size in blocks.
 type fixedPrefetcher int
 
-func (fixedPrefetcher) Prefetch([]block.Hash) {}
+func (fixedPrefetcher) Prefetch([]block.Hash, time.Duration) {}
 
 func (p fixedPrefetcher) SizePrefetchBatch(pool.PrefetchBatch) pool.PrefetchBatch {
 	return pool.PrefetchBatch{BlockCount: int(p)}
@@ -24,7 +26,7 @@ func TestReadaheadOfALongStreamUsesWholeBatches(t *testing.T) {
 	for _, batch := range []fixedPrefetcher{64, 512, 3072} {
 		var detector readahead
 		for offset := block.Offset(0); offset < streamBytes; offset += length {
-			if first, end := detector.reserveWindow(batch, offset, length, 2*streamBytes); first < end {
+			if first, end, _ := detector.reserveWindow(batch, offset, length, 2*streamBytes); first < end {
 				detector.releaseWindow()
 				require.True(t, offset < rampBytes || end-first == block.Index(batch), "%d blocks at offset %d", end-first, offset)
 			}
@@ -41,7 +43,7 @@ func TestReadaheadCoversInterleavedStreamsOnce(t *testing.T) {
 		for _, start := range []block.Offset{0, streamBytes} {
 			offset := start + (index^1)*length // Adjacent reads arrive swapped.
 			require.True(t, index <= minSequentialReads || isPrefetched[offset.Index()], "offset %d", offset)
-			first, end := detector.reserveWindow(fixedPrefetcher(512), offset, length, volumeEnd)
+			first, end, _ := detector.reserveWindow(fixedPrefetcher(512), offset, length, volumeEnd)
 			require.LessOrEqual(t, end.Offset(), min(offset+2*length+baseWindowBytes, volumeEnd))
 			for target := first; target < min(end, (start+streamBytes).Index()); target++ {
 				require.False(t, isPrefetched[target])
@@ -59,7 +61,25 @@ func TestReadaheadIgnoresRandomReads(t *testing.T) {
 	var detector readahead
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 100_000 {
-		first, end := detector.reserveWindow(fixedPrefetcher(512), block.Index(random.IntN(volumeEnd/block.Size)).Offset(), block.Size, volumeEnd)
+		first, end, _ := detector.reserveWindow(fixedPrefetcher(512), block.Index(random.IntN(volumeEnd/block.Size)).Offset(), block.Size, volumeEnd)
 		require.Equal(t, first, end)
+	}
+}
+
+func TestOnlySlowStreamsSpreadTheirPrefetches(t *testing.T) {
+	const length, batch = 64 << 10, fixedPrefetcher(3072)
+	for readInterval, isSpread := range map[time.Duration]bool{100 * time.Microsecond: false, 75 * time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var detector readahead
+			for offset := block.Offset(0); offset < 64<<20; offset += length {
+				leadTime := readInterval * time.Duration((max(detector.streams[0].prefetchedEnd, offset)-offset)/length)
+				if first, end, spread := detector.reserveWindow(batch, offset, length, 1<<30); first < end {
+					detector.releaseWindow()
+					require.Equal(t, isSpread, spread > 0, "offset %d", offset)
+					require.True(t, leadTime == 0 || spread < leadTime, "spread %s at offset %d exceeds %s", spread, offset, leadTime)
+				}
+				time.Sleep(readInterval)
+			}
+		})
 	}
 }
