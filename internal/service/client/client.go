@@ -32,8 +32,11 @@ import (
 )
 
 const (
-	retryDelay      = 100 * time.Millisecond
-	maxResponseSize = 64 << 20
+	// A request is repeated after retryDelay plus 1/retryAgeDivisor of its age, up to maxRetryDelay. During an outage the requests
+	// of all machines ping the same few nodes, among them the voters that must end it.
+	retryDelay, maxRetryDelay = 100 * time.Millisecond, time.Second
+	retryAgeDivisor           = 16
+	maxResponseSize           = 64 << 20
 )
 
 var connectParameters = grpc.ConnectParams{
@@ -168,7 +171,7 @@ func (c *Client) invokeUntilAnswered(ctx context.Context, method string, request
 			if c.OnRetry != nil && ctx.Err() == nil {
 				c.OnRetry(err)
 			}
-			if retry.Sleep(ctx, retryDelay) != nil {
+			if retry.Sleep(ctx, min(retryDelay+time.Since(start)/retryAgeDivisor, maxRetryDelay)) != nil {
 				return c.newInterruptionError(status.FromContextError(ctx.Err()).Code(), lastFailure)
 			}
 		case codes.DeadlineExceeded, codes.Canceled:

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -359,4 +360,20 @@ func TestClientPrefersAnUnreadyNodeThatHasJoinedTheCatalog(t *testing.T) {
 	for range 10 {
 		cluster.requireServedBy(t, cluster.nodes[2])
 	}
+}
+
+func TestRetriesSlowDownDuringALongOutage(t *testing.T) {
+	configuration := startFakeCluster(t).configuration
+	synctest.Test(t, func(t *testing.T) {
+		unreachable, err := NewWithDialer(configuration, func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed })
+		require.NoError(t, err)
+		defer func() { require.NoError(t, unreachable.Close()) }()
+		retryCount := 0
+		unreachable.OnRetry = func(error) { retryCount++ }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = unreachable.GetVolume(ctx, &varvev1.GetVolumeRequest{})
+		require.Equal(t, codes.DeadlineExceeded, status.Code(err))
+		require.InDelta(t, 85, retryCount, 15)
+	})
 }
