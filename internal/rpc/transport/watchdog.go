@@ -3,10 +3,14 @@ package transport
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/varve-storage/varve/internal/base/retry"
 )
 
 const (
 	pingInterval = time.Second
+	// checkAlignment lets the watchdogs of hundreds of rarely used connections share their wake-ups.
+	checkAlignment = pingInterval / 4
 	// maxSilentIntervals counts timer runs instead of elapsed time, so that a
 	// pause of this process does not close its connections.
 	maxSilentIntervals = 8
@@ -24,7 +28,7 @@ type watchdog struct {
 
 func (w *watchdog) arm() {
 	if !w.isArmed.Load() && w.isArmed.CompareAndSwap(false, true) {
-		time.AfterFunc(pingInterval, w.checkPeer)
+		time.AfterFunc(pingInterval-checkAlignment+retry.ComputeAlignedDelay(checkAlignment), w.checkPeer)
 	}
 }
 
