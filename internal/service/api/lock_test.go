@@ -17,11 +17,11 @@ var methodsByLockDecision = map[string]string{
 	"changes no root": "UpdateLabels SetSchedule DeleteSchedule SetWriteLimits SetMaintenance RevokeCredential SetPeer PrepareMove ClaimVolumes",
 	"drops only what has outlasted its retention": "CollectGarbage DeleteVolume EndRestorePlan",
 	"leaves the volume or a copy in the source":   "CommitMove AbortMove RemovePeer",
-	"deletes no readable copy":                    "AddDisk RemoveDisk",
+	"deletes no readable copy":                    "AddDisk",
 	"is refused once a catalog has existed":       "CreateCatalog",
 	"takes effect after the delay":                "UnlockCluster",
 	"is refused if it would destroy history": "PurgeVolume ExpireHistory SalvageVolume SetRetention SetHold SetClusterHold DeleteSnapshot DeleteStandby " +
-		"ReleaseBackups RemoveNode LockCluster",
+		"ReleaseBackups RemoveNode RemoveDisk LockCluster",
 }
 
 func TestEveryMethodHasALockDecision(t *testing.T) {

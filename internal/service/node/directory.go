@@ -27,6 +27,8 @@ const membershipDirectoryName = "membership"
 type directorySet struct {
 	logger *slog.Logger
 	data   *ownedDirectory
+	// flagPaths are the values of --extra-disk.
+	flagPaths []string
 	// failures has the extra disks that the process runs without.
 	failures atomic.Pointer[[]diskFailure]
 

@@ -13,8 +13,21 @@ import (
 // diskListFileNames have equal content, because a node that forgot a disk would report its copies as absent.
 var diskListFileNames = []string{"disks", "disks.copy"}
 
+// maxRemovedDiskCount bounds diskList.Removed.
+const maxRemovedDiskCount = 64
+
 // diskList has the changes that commands have made to the extra disks of a node's flags, as absolute paths.
-type diskList struct{ Added, Removed []string }
+type diskList struct {
+	Added []string
+	// Removed lets a repeated removal succeed. It is ordered by age.
+	Removed []string
+	// IgnoredFlags are the removed disks that every start since has had a flag for.
+	IgnoredFlags []string
+}
+
+func containsPath(paths []string, absolutePath string) bool {
+	return slices.ContainsFunc(paths, func(path string) bool { return isSamePath(path, absolutePath) })
+}
 
 func (s *directorySet) openDataFile(name string) catalog.CacheFile {
 	return catalog.CacheFile{FS: s.data.fileSystem, Path: filepath.Join(s.data.path, name)}
@@ -32,17 +45,20 @@ func (s *directorySet) resolveExtraDisks(flagPaths []string) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the list of added disks: %w", err)
 	}
-	paths := slices.Clone(flagPaths)
-	for _, removed := range list.Removed {
-		if paths = slices.DeleteFunc(paths, func(path string) bool { return isSamePath(path, removed) }); len(paths) < len(flagPaths) {
-			s.logger.Warn("ignoring the --extra-disk of a removed disk; drop the flag, or run `varve node add-disk`", "directory", removed)
-		} else if err := s.updateDiskList(removed, false, false); err != nil {
+	s.flagPaths = flagPaths
+	ignoredCount, paths := len(list.IgnoredFlags), slices.Clone(flagPaths)
+	list.IgnoredFlags = slices.DeleteFunc(list.IgnoredFlags, func(ignored string) bool { return !containsPath(flagPaths, ignored) })
+	if len(list.IgnoredFlags) < ignoredCount {
+		if err := s.saveDiskList(list); err != nil {
 			s.logger.Warn("cannot update the list of removed disks", "error", err)
 		}
-		flagPaths = slices.Clone(paths)
+	}
+	for _, ignored := range list.IgnoredFlags {
+		paths = slices.DeleteFunc(paths, func(path string) bool { return isSamePath(path, ignored) })
+		s.logger.Warn("ignoring the --extra-disk of a removed disk; to use the disk with its files again, restart once without the flag", "directory", ignored)
 	}
 	for _, added := range list.Added {
-		if !slices.ContainsFunc(paths, func(path string) bool { return isSamePath(path, added) }) {
+		if !containsPath(paths, added) {
 			paths = append(paths, added)
 		}
 	}
@@ -70,8 +86,8 @@ func (s *directorySet) loadDiskList() (list diskList, _ error) {
 	return list, nil
 }
 
-// updateDiskList stores whether path is among the added disks, and whether it is among the removed ones.
-func (s *directorySet) updateDiskList(path string, isAdded, isRemoved bool) error {
+// updateDiskList stores that path was added or, unless isAdded, removed.
+func (s *directorySet) updateDiskList(path string, isAdded bool) error {
 	list, err := s.loadDiskList()
 	if err != nil {
 		return err
@@ -82,7 +98,14 @@ func (s *directorySet) updateDiskList(path string, isAdded, isRemoved bool) erro
 		}
 		return paths
 	}
-	list = diskList{setMember(list.Added, isAdded), setMember(list.Removed, isRemoved)}
+	removed := setMember(list.Removed, !isAdded)
+	return s.saveDiskList(diskList{
+		Added: setMember(list.Added, isAdded), Removed: removed[max(len(removed)-maxRemovedDiskCount, 0):],
+		IgnoredFlags: setMember(list.IgnoredFlags, !isAdded && containsPath(s.flagPaths, path)),
+	})
+}
+
+func (s *directorySet) saveDiskList(list diskList) error {
 	for _, name := range diskListFileNames {
 		if err := s.openDataFile(name).Save(list); err != nil {
 			return err

@@ -58,6 +58,11 @@ func (s *clusterService) requestDiskChange(ctx context.Context, name id.Node, re
 	case !node.Up:
 		return status.Errorf(codes.FailedPrecondition, "node %s is down; start it, and repeat the command", name)
 	}
+	if request.IsDestroyed {
+		if err := s.checkLockAllowsDiskLoss(ctx); err != nil {
+			return err
+		}
+	}
 	request.Directory = filepath.Clean(request.Directory)
 	stopped := status.Errorf(codes.FailedPrecondition, "node %s has stopped, and no copy is lost; repeat the command once it runs", name)
 	ctx, cancel := membership.BindToNode(ctx, s.members, name, func(node membership.Node) bool { return node.Up }, stopped)
@@ -121,11 +126,11 @@ func (p *process) addDisk(path string) error {
 		err = set.recordMountPoint(path, p.environment.FindMountPoint(path))
 	}
 	if err == nil {
-		if err = set.updateDiskList(path, true, false); err == nil {
+		if err = set.updateDiskList(path, true); err == nil {
 			err = p.blocks.AddDisk(filepath.Join(path, poolDirectoryName))
 		}
 		if err != nil {
-			err = errors.Join(err, set.updateDiskList(path, false, true))
+			err = errors.Join(err, set.updateDiskList(path, false))
 		}
 	}
 	if err != nil {
@@ -177,11 +182,11 @@ func (p *process) removeDisk(ctx context.Context, path string, isDestroyed bool)
 		} else if err != nil {
 			return err
 		}
-		return errors.Join(set.updateDiskList(path, false, true), set.releaseDisk(disk))
+		return errors.Join(set.updateDiskList(path, false), set.releaseDisk(disk))
 	case len(remaining) < len(failures) && !isDestroyed:
 		return fmt.Errorf("the node has started without it, so %s", destroyedAdvice)
 	case len(remaining) < len(failures):
-		if err := set.updateDiskList(path, false, true); err != nil {
+		if err := set.updateDiskList(path, false); err != nil {
 			return err
 		}
 		set.failures.Store(&remaining)

@@ -29,7 +29,7 @@ func addLockStatus(status *varvev1.ClusterStatus, lock volume.LockStatus) {
 
 // markDestroyed gives up the blocks and logs of a node. It is the only way to the state Destroyed, so it enforces the lock.
 func (p *process) markDestroyed(ctx context.Context, member catalog.Member) error {
-	return p.members.MarkDestroyed(ctx, member, retention.SerializeIfLocked(p.catalog, func() error { return p.checkOtherCopiesRemain(ctx, member.Node) }))
+	return p.members.MarkDestroyed(ctx, member, retention.SerializeIfLocked(p.catalog, func() error { return p.checkOtherCopiesRemain(ctx, member.Node, membership.Node.IsStoreUp) }))
 }
 
 // applyDeclaration is voter.Config.ApplyDeclaration. A declaration that was made without a quorum stays pending while the lock refuses it.
@@ -40,20 +40,44 @@ func (p *process) applyDeclaration(ctx context.Context, member catalog.Member) e
 	return nil
 }
 
-func (p *process) checkLockAllowsDestruction(ctx context.Context, name id.Node) error {
-	_, err := p.catalog.Transact(ctx, retention.SerializeIfLocked(p.catalog, func() error { return p.checkOtherCopiesRemain(ctx, name) }))
+// checkUnlocked needs no cluster time, which a starting node lacks.
+func (p *process) checkUnlocked(ctx context.Context) error {
+	_, err := p.catalog.Transact(ctx, retention.SerializeIfLocked(p.catalog, func() error { return volume.ErrLocked }))
 	return err
 }
 
+// checkLockAllowsDestruction asks the nodes, because the catalog lists a missing one as up for some seconds after its failure or a cold start.
+func (s *clusterService) checkLockAllowsDestruction(ctx context.Context, name id.Node) error {
+	if err := s.checkUnlocked(ctx); !errors.Is(err, volume.ErrLocked) {
+		return err
+	}
+	reports := s.collectReports(ctx, s.members.GetSnapshot().ListNodes())
+	return s.checkOtherCopiesRemain(ctx, name, func(node membership.Node) bool {
+		_, hasAnswered := reports[node.Name]
+		return hasAnswered && node.IsStoreUp()
+	})
+}
+
+// checkLockAllowsDiskLoss returns volume.ErrLocked unless the cluster is unlocked, or all data has three copies on readable disks.
+func (s *clusterService) checkLockAllowsDiskLoss(ctx context.Context) error {
+	if err := s.checkUnlocked(ctx); !errors.Is(err, volume.ErrLocked) {
+		return err
+	}
+	if status, err := s.GetStatus(ctx, nil); err != nil || status.Healthy {
+		return err
+	}
+	return fmt.Errorf("%w and not healthy, so the disk may have the only copies of some history; wait for the repair, or see `varve cluster status`", volume.ErrLocked)
+}
+
 // checkOtherCopiesRemain returns volume.ErrLocked if name and the other missing nodes may have all copies of some data.
-func (p *process) checkOtherCopiesRemain(ctx context.Context, name id.Node) error {
+func (p *process) checkOtherCopiesRemain(ctx context.Context, name id.Node, isPresent func(membership.Node) bool) error {
 	members, err := p.members.ReadSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	var missing []id.Node
 	for _, node := range members.ListNodes() {
-		if node.Name == name || !node.IsStoreUp() || node.State == membership.Destroyed {
+		if node.Name == name || !isPresent(node) || node.State == membership.Destroyed {
 			missing = append(missing, node.Name)
 		}
 	}
