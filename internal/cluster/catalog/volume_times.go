@@ -20,7 +20,8 @@ type LostTail struct {
 const maxAmbiguousRangeCount = 256
 
 // AddAmbiguousTimes records a range and returns its union with those that it overlaps. It drops expired
-// ranges. Beyond maxAmbiguousRangeCount, it also joins the two oldest, which refuses the instants between them.
+// ranges. Beyond maxAmbiguousRangeCount, it also joins the two closest, which refuses the instants between them.
+// So a burst of new ranges, which an administrator can cause in a locked cluster too, refuses no long part of the history.
 func (v *Volume) AddAmbiguousTimes(added clock.Interval) clock.Interval {
 	if v.LostTail != nil && v.LostTail.Times.Overlaps(added) {
 		v.LostTail = nil
@@ -35,7 +36,14 @@ func (v *Volume) AddAmbiguousTimes(added clock.Interval) clock.Interval {
 	v.AmbiguousTimes = append(v.AmbiguousTimes, added)
 	if ranges := v.AmbiguousTimes; len(ranges) > maxAmbiguousRangeCount {
 		slices.SortFunc(ranges, func(a, b clock.Interval) int { return cmp.Compare(a.Earliest, b.Earliest) })
-		ranges[1].Earliest, v.AmbiguousTimes = ranges[0].Earliest, ranges[1:]
+		closest := 1
+		for index := 2; index < len(ranges); index++ {
+			if ranges[index].Earliest-ranges[index-1].Latest < ranges[closest].Earliest-ranges[closest-1].Latest {
+				closest = index
+			}
+		}
+		ranges[closest-1].Latest = ranges[closest].Latest
+		v.AmbiguousTimes = slices.Delete(ranges, closest, closest+1)
 	}
 	return added
 }

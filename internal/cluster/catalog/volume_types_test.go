@@ -26,6 +26,16 @@ func TestAmbiguousTimesAreBoundedAndKeepEveryInstant(t *testing.T) {
 	require.False(t, isAmbiguous(end-5), "the newest ranges stay separate")
 }
 
+func TestBurstOfAmbiguousTimesRefusesNoEarlierInstant(t *testing.T) {
+	const retainedInstant, burstStart = 1000, 2000
+	var volume Volume
+	volume.AddAmbiguousTimes(clock.Interval{Earliest: 1, Latest: 2})
+	for start := clock.Timestamp(burstStart); start < burstStart+20*maxAmbiguousRangeCount; start += 10 {
+		volume.AddAmbiguousTimes(clock.Interval{Earliest: start, Latest: start + 1})
+	}
+	require.False(t, slices.ContainsFunc(volume.AmbiguousTimes, func(instants clock.Interval) bool { return instants.Contains(retainedInstant) }))
+}
+
 func TestOnlySurvivingWritesShrinkALostTail(t *testing.T) {
 	publishThrough := func(volume *Volume, last id.Sequence) {
 		volume.PublishedSequence = last
