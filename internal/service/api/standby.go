@@ -33,6 +33,9 @@ func (s *standbyService) ListStandbys(ctx context.Context, request *varvev1.List
 }
 
 func (s *standbyService) CloneStandby(ctx context.Context, request *varvev1.CloneStandbyRequest) (*varvev1.Volume, error) {
+	if err := s.Standbys.CheckNameUnreserved(ctx, request.Name); err != nil {
+		return nil, err
+	}
 	return formatVolumeResult(s.Standbys.Clone(ctx, request.Standby, request.Name, parseTimestamp(request.Time)))
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -26,7 +27,7 @@ type volumeService struct {
 
 func (s *volumeService) CreateVolume(ctx context.Context, request *varvev1.CreateVolumeRequest) (*varvev1.Volume, error) {
 	retention, err := parseRetention(request.Retention)
-	if err != nil {
+	if err := cmp.Or(err, s.Standbys.CheckNameUnreserved(ctx, request.Name)); err != nil {
 		return nil, err
 	}
 	return formatVolumeResult(s.Volumes.Create(ctx, volume.CreateRequest{
@@ -79,7 +80,7 @@ func (s *volumeService) RestoreVolume(ctx context.Context, request *varvev1.Rest
 
 func (s *volumeService) CloneVolume(ctx context.Context, request *varvev1.CloneVolumeRequest) (*varvev1.Volume, error) {
 	retention, err := parseRetention(request.Retention)
-	if err != nil {
+	if err := cmp.Or(err, s.Standbys.CheckNameUnreserved(ctx, request.Name)); err != nil {
 		return nil, err
 	}
 	return formatVolumeResult(s.Volumes.Clone(ctx, volume.CloneRequest{
