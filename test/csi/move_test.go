@@ -1,14 +1,12 @@
 package csi
 
 import (
-	"crypto/rand"
 	"strings"
 	"testing"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/service/client"
@@ -127,17 +125,18 @@ func TestClaimWithoutAnnotationGetsItsMovedVolume(t *testing.T) {
 		harness.WaitUntil(t, "the standby follows", func() bool { return strings.Contains(west.Run(t, "standby", "list"), "following") })
 		clusters.Run(t, "volume", "label", volume.id, "csi.varve.io/adopt-in=b/other")
 		west.Run(t, "standby", "promote", "--selector", "claim=protected", "--accept-loss")
+		requireSupersededSource := func() {
+			_, err := source.CreateSnapshot(t.Context(), &spec.CreateSnapshotRequest{Name: "late", SourceVolumeId: volume.id})
+			require.ErrorContains(t, err, `has moved to cluster "b"`)
+		}
+		requireSupersededSource()
 		requirePending(t, destination, f.applyClaim("shop", "protected", ""), "varve --cluster b volume label "+volume.id+" csi.varve.io/adopt-in=b/shop")
 		promote := []string{"standby", "promote", "--accept-loss", "--to-namespace", "shop", "--selector", "claim=protected"}
 		require.Contains(t, west.RequireFailure(t, 2, promote...), "--selector namespace=NAME")
 		west.Run(t, append(promote, "--selector", "namespace=shop")...)
 		require.Equal(t, volume.id, destination.provisionVolume(t, f.applyClaim("shop", "protected", "")).id)
 		harness.WaitUntil(t, "the source has forgotten the standby", func() bool { return !strings.Contains(clusters.Run(t, "standby", "list"), volume.id) })
-		harness.WaitUntil(t, "the source names the standby's cluster", func() bool {
-			// A snapshot succeeds until the source knows of the promotion, and so would its repetition.
-			_, err := source.CreateSnapshot(t.Context(), &spec.CreateSnapshotRequest{Name: "late-" + rand.Text(), SourceVolumeId: volume.id})
-			return strings.Contains(status.Convert(err).Message(), `has moved to cluster "b"`)
-		})
+		requireSupersededSource()
 	})
 	t.Run("refusals", func(t *testing.T) {
 		volume, foreign := provisionAtSource("taken"), source.provisionVolume(t, f.applyClaim("other", "foreign", ""))

@@ -116,7 +116,9 @@ func TestDeclarationsWithoutQuorumGiveUpNoLockedCopies(t *testing.T) {
 	cluster.Run(t, "node", "remove", "west-6", "west-5", "west-4", "--destroyed") // The catalog waits for the last, which is a voter.
 	harness.WaitUntil(t, "the catalog has started", func() bool { return countNodesInState(t, cluster, "up") == 4 })
 	requireLockRefusal(t, cluster, "node remove west-6 --destroyed")
-	require.Less(t, countNodesInState(t, cluster, "destroyed"), 3)
+	nodes := cluster.GetStatus(t).Nodes
+	require.Len(t, nodes, 7)
+	require.False(t, nodes[4].State == "destroyed" && nodes[5].State == "destroyed" && nodes[6].State == "destroyed", "nodes: %v", nodes)
 
 	cluster.StartNode(t, "west-6")
 	harness.WaitUntil(t, "the pending declarations apply", func() bool { return countNodesInState(t, cluster, "destroyed") == 2 })
