@@ -273,4 +273,7 @@ func TestQueueNeitherFlushesNorDelaysRequests(t *testing.T) {
 	require.Equal(t, "write through\n", readSetting("write_cache"))
 	require.Contains(t, readSetting("scheduler"), "[none]")
 	require.Contains(t, []string{"", "0\n"}, readSetting("wbt_lat_usec"))
+	if s.entries[testKey].device.Driver == kernel.DriverLoop {
+		require.Equal(t, "2\n", readSetting("rq_affinity"))
+	}
 }

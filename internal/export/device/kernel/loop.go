@@ -88,8 +88,10 @@ func configureLoop(loop int, request controlRequest) error {
 
 // tuneLoopQueue writes the cache mode last, so that it marks a complete setup.
 func (d Device) tuneLoopQueue() error {
+	// A request completes on its submitter's core. Otherwise each reply would wake ksoftirqd on that of the event loop.
+	affinityErr := d.tuneQueue("rq_affinity", "2")
 	// Every acknowledged write is durable, and a flush would only stall the loop driver's worker.
-	return errors.Join(d.disableQueueScheduling(), d.tuneQueue("write_cache", writeThroughMode))
+	return errors.Join(affinityErr, d.disableQueueScheduling(), d.tuneQueue("write_cache", writeThroughMode))
 }
 
 func useDescriptor(path string, flags int, use func(descriptor int) error) error {
