@@ -13,7 +13,7 @@ import (
 
 // bulkJob writes about --data-mib to the device of a neighbor. Each repetition writes other bytes.
 type bulkJob struct {
-	// prepare and verify precede and follow each execute. Only execute is timed.
+	// prepare precedes each execute, and verify follows each timed one.
 	prepare, execute, verify func(context.Context) error
 }
 
@@ -49,7 +49,8 @@ func (r *run) compareJobDurations(ctx context.Context, name string, job bulkJob)
 			return job.execute(ctx)
 		}
 	}
-	if err := runSteps(ctx, job.prepare, timeJob(&aloneDuration), job.verify, job.prepare); err != nil {
+	// The first execution is not timed: PostgreSQL then also sets hint bits and creates WAL files, which doubles its duration.
+	if err := runSteps(ctx, job.prepare, job.execute, job.prepare, timeJob(&aloneDuration), job.verify, job.prepare); err != nil {
 		return err
 	}
 	reference, err := r.commitDuring(ctx, func(ctx context.Context) error { return retry.Sleep(ctx, r.duration) })
