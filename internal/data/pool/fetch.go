@@ -86,7 +86,7 @@ func (c *Client) planRequests(fetches []*fetch, kind getKind) (requests []*getRe
 		return nil
 	}
 	order := holderOrder{kind: kind, now: time.Now(), seed: binary.LittleEndian.Uint64(fetches[0].hash[8:])}
-	if kind == smallGet && len(fetches) == 1 {
+	if kind == smallGet {
 		order.endpoint = c.config.Endpoint
 	}
 	var fanOuts [2]*fanOut
@@ -194,7 +194,7 @@ type holderOrder struct {
 	kind getKind
 	now  time.Time
 	seed uint64
-	// endpoint is set for a lone fetch, whose latency is mostly the wake-ups of its holder.
+	// endpoint is set for a small get, whose latency and CPU time are mostly the wake-ups or the polling of its holders.
 	endpoint *transport.Endpoint
 }
 

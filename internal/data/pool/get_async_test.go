@@ -122,7 +122,7 @@ func TestCachedGetCompletesDuringTheCall(t *testing.T) {
 	})
 }
 
-func TestLoneGetPrefersTheOwnerThatTheLogKeepsAwake(t *testing.T) {
+func TestSmallGetPrefersTheOwnerThatTheLogKeepsAwake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, holders := newSinglePartitionFixture(t)
 		reader, hashes := holders[len(holders)-1], pooltest.ListHashes(f.putBlocks("n0", 1, 20))
@@ -136,6 +136,8 @@ func TestLoneGetPrefersTheOwnerThatTheLogKeepsAwake(t *testing.T) {
 			require.NoError(t, err)
 			for index := range hashes {
 				f.requireAsyncGet(reader, hashes[index:][:1])
+				require.Equal(t, awake, askedOwner.Load())
+				f.requireAsyncGet(reader, hashes[index:])
 				require.Equal(t, awake, askedOwner.Load())
 			}
 		}
