@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -259,18 +260,45 @@ func TestUnacknowledgedDirectWritesCountAgainstTheBudget(t *testing.T) {
 	require.NoError(t, f.waitForResult(result))
 }
 
+func (f *fixture) countDirectPuts() *atomic.Int64 {
+	count := new(atomic.Int64)
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(_ context.Context, _ []block.Block, options pool.PutOptions) error {
+		if options.FailsFast {
+			count.Add(1)
+		}
+		return nil
+	}})
+	return count
+}
+
+func TestVolumeWithCommitsLogsOnlyAShortBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shortBytes, longBytes = 2 << 20, 6 << 20
+		f := newVirtualTimeFixture(t, volumetest.Options{Limits: datapath.DefaultLimits})
+		f.createVolume("data", longBytes)
+		writer, seed, directPutCount := f.attachVolume("data", 0), 0, f.countDirectPuts()
+		isWriteDirect := func(length int) bool {
+			seed++
+			writer.writeData(0, generateData(seed, length))
+			return directPutCount.Swap(0) > 0
+		}
+		f.waitUntil("a write is direct", func() bool { return isWriteDirect(shortBytes) })
+		for length, expectsDirect := range map[int]bool{shortBytes: false, longBytes: true} {
+			require.False(t, isWriteDirect(block.Size))
+			require.Equal(t, expectsDirect, isWriteDirect(length), "length %d", length)
+		}
+		require.False(t, isWriteDirect(block.Size))
+		time.Sleep(time.Second)
+		require.True(t, isWriteDirect(shortBytes))
+	})
+}
+
 func TestLoneLargeWritesAreDirectUntilASmallWrite(t *testing.T) {
 	const writeBytes = 1 << 20
 	f := newFixture(t, volumetest.Options{Limits: datapath.DefaultLimits})
 	f.createVolume("data", writeBytes)
 	writer, seed := f.attachVolume("data", 0), 0
-	var directPutCount atomic.Int64
-	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(_ context.Context, _ []block.Block, options pool.PutOptions) error {
-		if options.FailsFast {
-			directPutCount.Add(1)
-		}
-		return nil
-	}})
+	directPutCount := f.countDirectPuts()
 	isWriteDirect := func() bool {
 		seed++
 		writer.writeData(0, generateData(seed, writeBytes))

@@ -64,7 +64,7 @@ type Limits struct {
 	BatchBytes int64
 	BatchAge   time.Duration
 	// DirectQueueBytes is the length of a volume's unacknowledged writes from which they are direct.
-	// Large clusters raise it. Zero disables direct writes.
+	// Large clusters and the volume's own commits raise it. Zero disables direct writes.
 	DirectQueueBytes int64
 	// DirectPutTimeout is when direct writes are logged with their data instead, because a put
 	// needs particular nodes and the log needs any three. Load alone must not reach it.

@@ -27,6 +27,9 @@ const (
 	// After minLargeRunBytes without a write of a commit's size, that fraction of the threshold suffices. On a node with commits
 	// the log is theirs, so the fraction also shrinks below nodesPerThreshold: a put still has about 100 KiB for each peer.
 	minLargeRunBytes = 4 << 20
+	// A volume with commits logs a queue of up to burstFactor times Limits.DirectQueueBytes, such as the pages that a database flushes
+	// together. Its next commit waits for those, and a put takes longer than the log. See journal/database-latency.md.
+	burstFactor = 4
 	// A group that is not full waits, and grows, while directPipelineDepth puts are in flight.
 	directPipelineDepth = 2
 	// minStagingBytes is the least length of the staged requests at which further ones wait.
@@ -108,7 +111,7 @@ func (s *stager) encodeWrite(offset block.Offset, data []byte) request {
 }
 
 func (s *stager) updateQueueDepth(addedBytes int) {
-	threshold := s.getDirectThreshold()
+	threshold, burstBytes := s.getDirectThreshold(), s.getBurstBytes()
 	if addedBytes > maxCommitBytes {
 		s.largeRunBytes.Add(int64(addedBytes))
 	} else {
@@ -116,12 +119,27 @@ func (s *stager) updateQueueDepth(addedBytes int) {
 	}
 	isLargeRun := s.largeRunBytes.Load() > minLargeRunBytes
 	if isLargeRun || s.hasDeepQueue.Load() {
-		threshold /= hysteresisDivisor
+		threshold, burstBytes = threshold/hysteresisDivisor, burstBytes/hysteresisDivisor
 	}
 	if isLargeRun && s.config.Scheduler.HasCommits() {
 		threshold = threshold * min(s.config.Members.GetSnapshot().CountNodes(), nodesPerThreshold) / nodesPerThreshold
 	}
-	s.hasDeepQueue.Store(threshold > 0 && int(s.sequencer.queuedBytes.Load())+addedBytes >= threshold)
+	queuedBytes := int(s.sequencer.queuedBytes.Load()) + addedBytes
+	s.hasDeepQueue.Store(threshold > 0 && queuedBytes >= threshold && (queuedBytes >= burstBytes || !s.hasCommitPriority()))
+}
+
+// getBurstBytes returns zero if the threshold is so low that even commits are direct.
+func (s *stager) getBurstBytes() int {
+	if thresholdBytes := int(s.config.Budget.limits.DirectQueueBytes); thresholdBytes > maxCommitBytes {
+		return burstFactor * thresholdBytes
+	}
+	return 0
+}
+
+func (s *stager) hasCommitPriority() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.bulk.hasCommitPriority()
 }
 
 // addRequest sequences an admitted request, unless it or an earlier one needs a direct put. It requires the mutex.

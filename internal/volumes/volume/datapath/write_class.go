@@ -57,9 +57,13 @@ func (g *bulkGate) noteAcknowledgement(acknowledged *request, queuedBytes int64)
 	}
 }
 
+func (g *bulkGate) hasCommitPriority() bool {
+	return time.Since(g.lastCommitTime) < commitPriorityDuration
+}
+
 // selectFlow returns the flow of the volume's bulk writes, or nil while they have the priority of its commits.
 func (g *bulkGate) selectFlow() *scheduling.Flow {
-	if time.Since(g.lastCommitTime) < commitPriorityDuration {
+	if g.hasCommitPriority() {
 		return nil
 	}
 	return g.flow
