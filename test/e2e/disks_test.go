@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -44,8 +46,18 @@ func TestDiskOfARunningNodeIsReplaced(t *testing.T) {
 	require.Contains(t, cluster.RequireFailure(t, 1, "node", "add-disk", "a-2", first), "must be empty")
 
 	content := harness.GenerateBytes(sizeBytes)
-	cluster.CreateAndAttachVolume(t, "database", sizeBytes, "--node", node).WriteBytes(t, 0, content)
+	attachment := cluster.CreateAndAttachVolume(t, "database", sizeBytes, "--node", node)
+	attachment.WriteBytes(t, 0, content)
 	cluster.Run(t, "volume", "detach", "database")
+
+	// The node deletes its socket directory, and subdirectories of its data directory.
+	_, socketPath, _ := strings.Cut(attachment.URI, "socket=")
+	subdirectory, link := filepath.Join(cluster.GetNode(t, node).DataDirectory, "empty"), filepath.Join(cluster.Directory, "link")
+	require.NoError(t, errors.Join(os.Mkdir(subdirectory, 0o700), os.Symlink(subdirectory, link)))
+	for _, used := range []string{filepath.Dir(socketPath), subdirectory, link} {
+		require.Contains(t, cluster.RequireFailure(t, 1, "node", "add-disk", node, used), "which the node uses already")
+	}
+
 	cluster.KillNodes(t, node)
 	cluster.StartNode(t, node)
 	cluster.WaitUntilHealthy(t)

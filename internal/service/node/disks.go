@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,9 +144,10 @@ func (p *process) checkNewDisk(path string) error {
 	if slices.ContainsFunc(p.directories.listFailures(), func(failure diskFailure) bool { return isSamePath(failure.path, path) }) {
 		return errors.New("the node has started without it; restart the node if it works again, or run `varve node remove-disk --destroyed` first")
 	}
-	for _, poolDirectory := range p.directories.listPoolDirectories() {
-		used, err := filepath.Abs(filepath.Dir(poolDirectory))
-		if relative, _ := filepath.Rel(used, path); err == nil && filepath.IsLocal(relative) {
+	// The node deletes subdirectories of these, and its socket directory at each start.
+	for _, child := range append(p.directories.listPoolDirectories(), p.exporter.directory.GetPath(0)) {
+		used := resolvePath(filepath.Dir(child))
+		if relative, _ := filepath.Rel(used, resolvePath(path)); filepath.IsLocal(relative) {
 			return fmt.Errorf("it is inside %s, which the node uses already", used)
 		}
 	}
@@ -156,15 +158,22 @@ func (p *process) checkNewDisk(path string) error {
 	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || slices.Contains(identityFileNames, name) }); len(names) > 0 {
 		return fmt.Errorf("it has %q, and must be empty; a disk with this node's data returns by a restart with --extra-disk", slices.Min(names))
 	}
-	if isInMemory(path) && !isInMemory(p.options.DataDirectory) {
-		return errors.New("it is in memory, so its copies would not survive a reboot")
+	if isVolatile(path) && !isVolatile(p.options.DataDirectory) {
+		return errors.New("it is in memory or in the writable layer of a container, so its copies would not survive a restart; mount a disk there")
 	}
 	return nil
 }
 
-func isInMemory(path string) bool {
+// resolvePath returns path as an absolute one without symbolic links, as far as that succeeds.
+func resolvePath(path string) string {
+	absolute, _ := filepath.Abs(path)
+	resolved, _ := filepath.EvalSymlinks(absolute)
+	return cmp.Or(resolved, absolute, path)
+}
+
+func isVolatile(path string) bool {
 	var statistics unix.Statfs_t
-	return unix.Statfs(path, &statistics) == nil && (statistics.Type == unix.TMPFS_MAGIC || statistics.Type == unix.RAMFS_MAGIC)
+	return unix.Statfs(path, &statistics) == nil && (statistics.Type == unix.TMPFS_MAGIC || statistics.Type == unix.RAMFS_MAGIC || statistics.Type == unix.OVERLAYFS_SUPER_MAGIC)
 }
 
 // removeDisk delists the disk after its copies have moved. A restart in between uses it again.
