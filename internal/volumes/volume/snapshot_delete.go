@@ -171,7 +171,9 @@ func (s *Snapshots) expireSnapshot(ctx context.Context, volume catalog.Volume, s
 		return nil
 	}
 	err := s.removeSnapshot(ctx, volume, snapshot.Name,
-		s.retention.RequireState(func(state retention.State) error { return checkUnchanged(snapshot.DeletedAt < state.GetLockHorizon()) }),
+		s.retention.RequireState(func(state retention.State) error {
+			return checkUnchanged(snapshot.DeletedAt == 0 || snapshot.DeletedAt < state.GetLockHorizon())
+		}),
 		catalog.RequireSnapshotState(snapshot, func(current catalog.Snapshot) error {
 			return checkUnchanged(current.DeletedAt == snapshot.DeletedAt && current.Time == snapshot.Time && (current.Expiry == nil) == (snapshot.Expiry == nil))
 		}),

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
 )
@@ -98,6 +100,19 @@ func TestChangedScheduleDestroysNoSnapshotEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestScheduledSnapshotsExpireInAClusterThatIsYoungerThanItsUnlockDelay(t *testing.T) {
+	runScheduleTest(t, func(f *fixture) {
+		f.createVolume("data", volumeBytes)
+		require.NoError(f.t, getError(f.Catalog.Transact(f.ctx, catalog.RaiseClusterVersion(version.Cluster3))))
+		require.NoError(f.t, getError(f.manager.LockCluster(f.ctx, 24*time.Hour)))
+		f.setSchedule(volume.Schedule{Interval: time.Minute, KeepCount: 1})
+		for range 3 {
+			f.passTime(65 * time.Second)
+		}
+		require.Equal(f.t, []string{"auto-20000101-000300"}, f.listSnapshotNames("data"))
+	})
 }
 
 func TestFailedScheduledSnapshotIsReportedAndSparesTheOthers(t *testing.T) {
