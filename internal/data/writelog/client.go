@@ -21,7 +21,7 @@ import (
 // affect durability. A zero field selects its default. See journal/log-send-policy.md.
 type SendPolicy struct {
 	// SmallSendCount fixes the number of members, 3 to 5, that first receive a small batch. By
-	// default it is 3, or 4 while the members' latencies vary and the node is far from saturation.
+	// default it is 3, or 4 while the members' latencies vary and the node is lightly loaded.
 	SmallSendCount int
 	// AvoidLocalCopy makes the writer's node a member only if fewer than five others answer, or three of those would share a zone.
 	// That saves a sync per write on the local disk. It is off because it adds a network copy and
@@ -62,11 +62,11 @@ type Client struct {
 	waits    waitRegistry
 	pauses   *catalog.Collection[pauseList]
 
-	pipeline      pipeline
-	confirmations confirmationQueue
-	trackers      [batchKindCount]*peerlatency.Tracker
-	// thirdReplyDelay is the time from the second to the last reply of the preferred members.
-	fourthCopyGain, thirdReplyDelay fourthCopyGain
+	pipeline       pipeline
+	confirmations  confirmationQueue
+	turnover       turnoverTracker
+	trackers       [batchKindCount]*peerlatency.Tracker
+	fourthCopyGain fourthCopyGain
 }
 
 type clientMetrics struct {

@@ -10,8 +10,6 @@ import (
 const (
 	// intervalDivisor is the inverse of the weight of an arrival in the mean interval.
 	intervalDivisor = 32
-	// roundCountDivisor is the same for the mean number of rounds.
-	roundCountDivisor = 256
 	// commitMemory is how long after a commit the bulk batches of its node stay limited.
 	commitMemory = time.Second
 	// A bulk batch waits while its node has this many bulk bytes in flight: if the node
@@ -34,9 +32,7 @@ type pipeline struct {
 	mutex                           sync.Mutex
 	lastArrivalTime, lastCommitTime time.Time
 	meanInterval                    time.Duration
-	// meanRoundCount is what arrivals have found in flight. One of a deep queue counts as maxRoundCount.
-	meanRoundCount float64
-	inFlight       pipelineShare
+	inFlight                        pipelineShare
 	// bulkBatchCount orders the turns of the waiting Writers.
 	bulkBatchCount uint64
 	// overtakeCount counts the bulk batches that only urgentBulkWindow has admitted.
@@ -61,22 +57,17 @@ type pipelineTurn struct {
 type round struct{ isAdmitted bool }
 
 // noteArrival counts the requests of one Dispatch as one arrival.
-func (p *pipeline) noteArrival(now time.Time, isDeep bool) {
+func (p *pipeline) noteArrival(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	interval := min(now.Sub(p.lastArrivalTime), intervalDivisor*loadedInterval)
 	p.meanInterval, p.lastArrivalTime = p.meanInterval+(interval-p.meanInterval)/intervalDivisor, now
-	roundCount := p.inFlight.roundCount
-	if isDeep {
-		roundCount = maxRoundCount
-	}
-	p.meanRoundCount += (float64(roundCount) - p.meanRoundCount) / roundCountDivisor
 }
 
-func (p *pipeline) getLoad() (isLoaded bool, meanRoundCount float64) {
+func (p *pipeline) isLoaded() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.isLoadedLocked(), p.meanRoundCount
+	return p.isLoadedLocked()
 }
 
 func (p *pipeline) isLoadedLocked() bool { return p.meanInterval < loadedInterval }

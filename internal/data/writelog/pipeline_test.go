@@ -269,25 +269,3 @@ func TestBulkBatchesBeforeCommitsDoNotStarveAnotherVolume(t *testing.T) {
 		}
 	})
 }
-
-func TestLoadedNodeSendsAFourthCopyOnlyForALateThirdReplyAndBelowSaturation(t *testing.T) {
-	const commitCount = 1000
-	for name, test := range map[string]struct {
-		thirdReplyDelay, interval time.Duration
-		expectedCopies            float64
-	}{
-		"equal members": {0, time.Millisecond, 3},
-		"late member":   {500 * time.Microsecond, time.Millisecond, 4},
-		"saturation":    {500 * time.Microsecond, 100 * time.Microsecond, 3},
-	} {
-		runWithoutRestarts(t, 5, func(t *testing.T, f *fixture) {
-			writers := f.openWriters(2)
-			f.setRoundTrip(1500 * time.Microsecond)
-			f.Network.SetDelay(writers[0].GetVolume().Segments[0].Members[2].Node, "node0", 1500*time.Microsecond+test.thirdReplyDelay)
-			runCommits(writers, commitCount, test.interval)
-			before := f.countCopies(commitPayload)
-			runCommits(writers, commitCount, test.interval)
-			require.InDelta(t, test.expectedCopies, (f.countCopies(commitPayload)-before)/commitCount, 0.25, name)
-		})
-	}
-}

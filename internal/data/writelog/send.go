@@ -26,9 +26,8 @@ type transmission struct {
 	ticket     Ticket
 	share      pipelineShare
 	// isFromDeepQueue is the result of batchQueue.isDeep at startTime.
-	isFromDeepQueue bool
-	// secondReplyTime is that of the members in preferred.
-	startTime, secondReplyTime, quorumTime time.Time
+	isFromDeepQueue       bool
+	startTime, quorumTime time.Time
 	// retryTime is the earliest time at which a member that has failed gets the batch again.
 	retryTime time.Time
 	// preferred is the first three members of sent.
@@ -79,7 +78,7 @@ func (w *Writer) sendBatches(current *round) {
 		now := time.Now()
 		if w.dispatchedEnd < w.queue.next {
 			w.dispatchedEnd = w.queue.next
-			w.client.pipeline.noteArrival(now, w.queue.isDeep())
+			w.client.pipeline.noteArrival(now)
 		}
 		share, isAdmitted := w.client.pipeline.admitBatch(w, next, current, now)
 		if !isAdmitted {
@@ -136,7 +135,7 @@ func (w *Writer) sendCalls(calls []appendCall) {
 			if err != nil {
 				w.handleFailure(call, err)
 			} else {
-				w.handleAcknowledgement(call, reply.isShortOfSpace)
+				w.handleAcknowledgement(call, reply)
 			}
 		}, call.request.parts...)
 		if err != nil {
@@ -153,11 +152,12 @@ func (w *Writer) finishCallLocked(call appendCall) (isRelevant bool) {
 	return w.stopErr == nil && call.transmission.segment == w.segment
 }
 
-func (w *Writer) handleAcknowledgement(call appendCall, isShortOfSpace bool) {
+func (w *Writer) handleAcknowledgement(call appendCall, reply appendReply) {
 	now, current := time.Now(), call.transmission
+	w.client.turnover.addReport(now, reply.turnoverTime)
 	w.mutex.Lock()
 	current.requests[call.member.index].RecordReply(now)
-	if isShortOfSpace {
+	if reply.isShortOfSpace {
 		w.noteSpaceShortageLocked()
 	}
 	isCommitted := w.finishCallLocked(call) && w.countCopyLocked(call, now)

@@ -96,7 +96,7 @@ func (s *Server) storeBatch(message []byte, responder transport.Responder, isTim
 		}
 		reply := appendReply{isShortOfSpace: s.store.NeedsDestage()}
 		if isTimed {
-			reply.time = s.config.Client.clock.ReadInterval()
+			reply.time, reply.turnoverTime = s.config.Client.clock.ReadInterval(), s.store.GetTurnoverTime()
 		}
 		responder.Reply(reply.encode())
 	})

@@ -3,6 +3,7 @@ package writelog
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -138,14 +139,17 @@ func decodeAppendRequest(message []byte) (durable position, batch logstore.Batch
 type appendReply struct {
 	// time is the member's cluster time. It is zero unless the request had a deadline.
 	time clock.Interval
+	// turnoverTime accompanies time, and is the result of Store.GetTurnoverTime.
+	turnoverTime time.Duration
 	// isShortOfSpace means that the member's store is half full.
 	isShortOfSpace bool
 }
 
 func (r appendReply) encode() (encoded []byte) {
 	if r.time != (clock.Interval{}) {
-		encoded = byteOrder.AppendUint64(make([]byte, 0, 2*timestampSize+1), uint64(r.time.Earliest))
+		encoded = byteOrder.AppendUint64(make([]byte, 0, 2*timestampSize+2), uint64(r.time.Earliest))
 		encoded = byteOrder.AppendUint64(encoded, uint64(r.time.Latest))
+		encoded = append(encoded, byte((r.turnoverTime+turnoverUnit-1)/turnoverUnit))
 	}
 	if r.isShortOfSpace {
 		encoded = append(encoded, 1)
@@ -154,9 +158,9 @@ func (r appendReply) encode() (encoded []byte) {
 }
 
 func decodeAppendReply(encoded []byte) (reply appendReply) {
-	if len(encoded) >= 2*timestampSize {
+	if len(encoded) > 2*timestampSize {
 		reply.time = clock.Interval{Earliest: decodeTimestamp(encoded), Latest: decodeTimestamp(encoded[timestampSize:])}
-		encoded = encoded[2*timestampSize:]
+		reply.turnoverTime, encoded = time.Duration(encoded[2*timestampSize])*turnoverUnit, encoded[2*timestampSize+1:]
 	}
 	reply.isShortOfSpace = len(encoded) > 0
 	return reply

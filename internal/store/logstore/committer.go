@@ -26,6 +26,7 @@ type committer struct {
 	table       *fileTable
 	small, bulk *lane
 	idleGroups  []*group
+	turnover    turnoverMeter
 	// commitError is the result of the last group.
 	commitError error
 }

@@ -76,6 +76,7 @@ func (l *lane) dequeueGroupLocked() *group {
 	}
 	next := l.queue[0]
 	length := next.computeLength(0)
+	next.startTime = time.Now()
 	if !l.hasFileLocked() || !l.file.hasRoomFor(length) {
 		l.releaseFileLocked()
 		l.file = l.table.activateFileLocked(l.isBulk)
@@ -97,6 +98,7 @@ func (l *lane) dequeueGroupLocked() *group {
 		next.file, next.record, next.offset, next.syncedEnd = file, file.record, file.writeOffset, file.syncedEnd
 		file.writeOffset, file.dirtyEnd = next.getEndOffset(), max(file.dirtyEnd, next.getEndOffset())
 		file.writeCount++
+		l.turnover.recordGroup(next.startTime, alignUp(length))
 	case l.table.allocationErr == nil && !l.isClosed:
 		return nil // The allocator wakes the lanes.
 	case l.isBulk: // The file of the commits may have room.
@@ -108,7 +110,6 @@ func (l *lane) dequeueGroupLocked() *group {
 	default:
 		next.err = fmt.Errorf("%w: %w", ErrFull, l.table.allocationErr)
 	}
-	next.startTime = time.Now()
 	l.queue, l.inFlight = slices.Delete(l.queue, 0, 1), append(l.inFlight, next)
 	l.workers.Add(1)
 	return next

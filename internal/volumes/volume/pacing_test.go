@@ -13,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 	"github.com/varve-storage/varve/internal/sys/scheduling/schedulingtest"
+	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
 )
 
@@ -57,5 +58,31 @@ func TestBurstDefersDestageAndRetentionButNoCommand(t *testing.T) {
 		require.False(t, f.hasBlock(data[:block.Size]))
 		f.publishVolume("data")
 		require.True(t, f.hasBlock(data[:block.Size]))
+	})
+}
+
+func TestSlowVolumesPublishEarlyOnlyWhileTheLogTurnsOverQuickly(t *testing.T) {
+	const preallocationBytes, tick = 2 << 20, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		limits := datapath.DefaultLimits
+		limits.BatchBytes = 2 << 20
+		f := newSerialFixture(t, volumetest.Options{Limits: limits, LogPreallocationBytes: preallocationBytes})
+		for _, node := range f.Nodes[1:] {
+			f.Log.Network.SetDelay(f.Nodes[0].Name, node.Name, time.Millisecond)
+		}
+		busy, slow, seed := f.createDisk("busy"), f.createDisk("slow"), 0
+		countSlowPublishes := func(duration time.Duration, busyBytesPerTick int) (count int) {
+			for published, end := f.getRecord("slow").PublishedSequence, time.Now().Add(duration); time.Now().Before(end); seed += 2 {
+				busy.writeData(0, generateData(seed, 60<<10)[:busyBytesPerTick])
+				slow.writeData(0, generateBlock(seed + 1)[:512])
+				time.Sleep(tick)
+				if latest := f.getRecord("slow").PublishedSequence; latest != published {
+					count, published = count+1, latest
+				}
+			}
+			return count
+		}
+		require.Zero(t, countSlowPublishes(12*time.Second, 512))
+		require.InDelta(t, 6, countSlowPublishes(12*time.Second, 60<<10), 2)
 	})
 }

@@ -37,6 +37,8 @@ type Config struct {
 	// NewClock, if set, returns the clock of a node that starts. By default it is exact.
 	NewClock     func(id.Node) clock.Tracker
 	MaxLiveBytes int64
+	// PreallocatedBytes is logstore.Config.PreallocatedBytes.
+	PreallocatedBytes uint64
 	// Seed selects the unsynced pages that survive a crash.
 	Seed uint64
 	// WrapDisk, if set, returns the file system on which a node opens its log store.
@@ -119,7 +121,7 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	var err error
 	node.Store, err = logstore.Open(logstore.Config{
 		FS: fileSystem, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize, MaxLiveBytes: c.config.MaxLiveBytes,
-		Summarize: writelog.SummarizeBatch,
+		PreallocatedBytes: c.config.PreallocatedBytes, Summarize: writelog.SummarizeBatch,
 	})
 	require.NoError(c.t, err)
 	node.Catalog, node.Endpoint = catalog.New(node.CatalogStore), c.Network.AddEndpoint(name)

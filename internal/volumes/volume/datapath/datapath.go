@@ -60,7 +60,7 @@ type Limits struct {
 	// CacheBytes is the memory of all tails above which a frozen batch loses its payloads. A small memory budget lowers it.
 	CacheBytes int64
 	// BatchBytes and BatchAge start the destage of a volume's writes, whichever is reached first.
-	// BatchAge sets the catalog's write rate: one transaction per BatchAge for each slow volume.
+	// BatchAge sets the catalog's write rate: one transaction per BatchAge for each slow volume. A high load lowers it.
 	BatchBytes int64
 	BatchAge   time.Duration
 	// DirectQueueBytes is the length of a volume's unacknowledged writes from which they are direct.

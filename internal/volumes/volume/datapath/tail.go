@@ -14,6 +14,12 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/volume/tail"
 )
 
+// These bound how far the age of batches falls under load. The second keeps the catalog's write rate at that of 400 nodes with the default age.
+const (
+	minBatchAge        = 2 * time.Second
+	minBatchAgePerNode = 50 * time.Millisecond
+)
+
 // logTail indexes the acknowledged writes until they are published, and counts the cost of all
 // sequenced ones. Its methods require the mutex, unless they take it.
 type logTail struct {
@@ -80,8 +86,10 @@ func (t *logTail) removeBatchUsage(batch *tail.Batch) {
 
 // appendRequest makes the records of one request, which end at last, visible to reads.
 func (t *logTail) appendRequest(payloads [][]byte, last id.Sequence) error {
+	now := time.Now()
+	maxAge := t.getBatchAge(now)
 	if t.active.IsEmpty() {
-		t.startBatchTimer()
+		t.startBatchTimer(now, maxAge)
 	}
 	first := last + 1 - id.Sequence(len(payloads))
 	for index, payload := range payloads {
@@ -92,14 +100,27 @@ func (t *logTail) appendRequest(payloads [][]byte, last id.Sequence) error {
 		t.config.Budget.activeBytes.Add(t.active.GetCost().Bytes - previousBytes)
 	}
 	t.acknowledged = last
+	if now.Sub(t.activeSince) > maxAge*5/4 { // The timer was set at a lower load.
+		t.freezeBatch()
+	}
 	t.freezeFullBatch()
 	return nil
 }
 
-// The jitter spreads the publishes of volumes that start together.
-func (t *logTail) startBatchTimer() {
+// getBatchAge lowers Limits.BatchAge while the members' logs would otherwise grow, because first writes to a file are slow.
+// Behind a frozen batch that would free nothing. See journal/log-turnover.md.
+func (t *logTail) getBatchAge(now time.Time) time.Duration {
 	age := t.config.Budget.limits.BatchAge
-	t.activeSince = time.Now()
+	turnoverTime, isKnown := t.config.Log.GetTurnoverTime(now)
+	if !isKnown || len(t.frozen) > 0 {
+		return age
+	}
+	return min(age, max(turnoverTime, minBatchAge, time.Duration(t.config.Members.GetSnapshot().CountNodes())*minBatchAgePerNode))
+}
+
+// The jitter spreads the publishes of volumes that start together.
+func (t *logTail) startBatchTimer(now time.Time, age time.Duration) {
+	t.activeSince = now
 	t.batchTimer = time.AfterFunc(age*3/4+rand.N(age/2+1), func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()

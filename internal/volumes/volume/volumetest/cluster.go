@@ -52,6 +52,8 @@ type Options struct {
 	// ClockErrors holds, by node index, how far a node's estimate of cluster time is
 	// off. The node's error bound is just wide enough to cover that.
 	ClockErrors []time.Duration
+	// LogPreallocationBytes applies to every node.
+	LogPreallocationBytes uint64
 }
 
 // Cluster is a set of nodes. One goroutine at a time may start and stop them.
@@ -86,8 +88,8 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		offsets[writelogtest.GetNodeName(index)] = offset
 	}
 	log := writelogtest.NewCluster(t, writelogtest.Config{
-		NodeCount: cmp.Or(options.NodeCount, defaultNodeCount),
-		NewClock:  func(name id.Node) clock.Tracker { return clocktest.NewNodeClock(exact, offsets[name]) },
+		NodeCount: cmp.Or(options.NodeCount, defaultNodeCount), PreallocatedBytes: options.LogPreallocationBytes,
+		NewClock: func(name id.Node) clock.Tracker { return clocktest.NewNodeClock(exact, offsets[name]) },
 	})
 	c := &Cluster{Log: log, Catalog: log.Catalog, Pool: pooltest.NewMemory(), Clock: exact, t: t, options: options}
 	for _, name := range log.Names {
