@@ -54,7 +54,7 @@ func (c *Client) queueFetches(fetches []*fetch) {
 		c.advanceFetches(fetches, kind, false)
 		return
 	}
-	poller.NoteMiss()
+	poller.NoteMisses(len(fetches))
 	wasEmpty := c.undispatched.addFetches(fetches)
 	if wasEmpty {
 		c.config.Endpoint.StartTask(c.dispatchFetches)

@@ -15,9 +15,7 @@ func TestConcurrentGetsInParallelMode(t *testing.T) {
 	t.Cleanup(missReporter.Wait)
 	missReporter.Go(func() {
 		for t.Context().Err() == nil {
-			for range 200 {
-				poller.NoteMiss()
-			}
+			poller.NoteMisses(200)
 			time.Sleep(time.Millisecond)
 		}
 	})

@@ -28,14 +28,14 @@ type assistantState struct {
 
 func (s *assistantState) acceptsTasks() bool { return s.runningCount > 0 && s.isActive.Load() }
 
-// NoteMiss reports a small read that needs a disk or another node.
-func NoteMiss() {
+// NoteMisses reports the blocks of a small read that need a disk or another node.
+func NoteMisses(blockCount int) {
 	p, rates := startedPoller.Load(), loopWork.Load()
 	if p == nil || rates == nil {
 		return
 	}
 	now := readMonotonic()
-	if rates.misses.addWork(now, 1); rates.misses.isHigh(now) && !p.assistants.isActive.Load() {
+	if rates.misses.addWork(now, blockCount); rates.misses.isHigh(now) && !p.assistants.isActive.Load() {
 		p.startAssistants(&rates.misses)
 	}
 }

@@ -34,9 +34,10 @@ func TestAssistantsRunOnlyWhileMissesAreFrequent(t *testing.T) {
 		if rates != nil {
 			rates.misses.windowEnd = never - parallelWindow
 		}
-		for range minParallelWork {
+		const blocksPerRead = 4
+		for range minParallelWork / blocksPerRead {
 			require.False(t, p.assistants.isActive.Load())
-			NoteMiss()
+			NoteMisses(blocksPerRead)
 		}
 		require.Equal(t, coreCount == minParallelCoreCount, p.assistants.isActive.Load())
 	}

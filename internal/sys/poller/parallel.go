@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A read that misses the caches takes about 40 µs of the loop, so this rate fills a third of it. See journal/one-read-path.md.
+	// A block that misses the caches takes 30 to 40 µs of the loop, so this rate fills a third of it. See journal/one-read-path.md.
 	parallelWindow  = 20 * time.Millisecond
 	minParallelWork = 160
 	// Work is counted in misses, so 125 MiB/s of received bytes also suffice. See journal/deep-queues.md.
