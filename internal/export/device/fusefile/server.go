@@ -18,6 +18,9 @@ import (
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
+// maxUndispatchedBytes lets the log store the first writes of a burst while the later ones are read. See journal/database-latency.md.
+const maxUndispatchedBytes = 96 << 10
+
 // Config configures a Server.
 type Config struct {
 	Backend blockio.Backend
@@ -90,22 +93,29 @@ func (s *Server) receiveRequests() error {
 		}
 		return 0, err
 	}
-	for {
+	for undispatchedBytes := 0; ; {
 		if _, err := s.connection.ReadWith(read); err != nil {
 			return err
 		}
-		if message.bytes == nil {
-			s.queue.Dispatch()
-			continue
+		if message.bytes != nil {
+			undispatchedBytes += len(message.bytes)
+			s.consumeMessage(message)
 		}
-		// A device has one request buffer, and the Backend a copy of a write that waits. To wait for
-		// that memory would let the devices whose writes are delayed stop the reads of all others.
-		usedBytes := int64(cap(message.bytes) + len(message.bytes))
-		s.memory.Buffers.AddUsage(usedBytes)
-		s.handleMessage(message.bytes)
-		message.release()
-		s.memory.Buffers.Release(usedBytes)
+		if message.bytes == nil || undispatchedBytes >= maxUndispatchedBytes {
+			undispatchedBytes = 0
+			s.queue.Dispatch()
+		}
 	}
+}
+
+func (s *Server) consumeMessage(message requestBuffer) {
+	// A device has one request buffer, and the Backend a copy of a write that waits. To wait for
+	// that memory would let the devices whose writes are delayed stop the reads of all others.
+	usedBytes := int64(cap(message.bytes) + len(message.bytes))
+	s.memory.Buffers.AddUsage(usedBytes)
+	s.handleMessage(message.bytes)
+	message.release()
+	s.memory.Buffers.Release(usedBytes)
 }
 
 // readMessage takes a buffer per call, so that an idle device has none.
