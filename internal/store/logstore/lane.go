@@ -98,7 +98,7 @@ func (l *lane) dequeueGroupLocked() *group {
 		next.file, next.record, next.offset, next.syncedEnd = file, file.record, file.writeOffset, file.syncedEnd
 		file.writeOffset, file.dirtyEnd = next.getEndOffset(), max(file.dirtyEnd, next.getEndOffset())
 		file.writeCount++
-		l.turnover.recordGroup(next.startTime, alignUp(length))
+		l.turnover.recordGroup(&l.config, next.startTime, alignUp(length))
 	case l.table.allocationErr == nil && !l.isClosed:
 		return nil // The allocator wakes the lanes.
 	case l.isBulk: // The file of the commits may have room.

@@ -1,23 +1,36 @@
 package logstore
 
-import (
-	"math"
-	"time"
+import "time"
+
+const (
+	// turnoverWindow is the least time over which the write rate is measured.
+	turnoverWindow  = time.Second
+	maxTurnoverTime = time.Minute
+	// The load is heavy after heavyWindowCount consecutive windows with a turnover time below heavyTurnoverTime.
+	heavyTurnoverTime = 5 * time.Second
+	heavyWindowCount  = 3
 )
 
-// turnoverWindow is the least time over which the write rate is measured.
-const turnoverWindow = time.Second
-
-// turnoverMeter measures the rate at which groups fill the files.
+// turnoverMeter measures the time in which groups fill half of the preallocated files.
 type turnoverMeter struct {
-	windowStart    time.Time
-	windowBytes    int
-	bytesPerSecond float64
+	windowStart             time.Time
+	windowBytes, heavyCount int
+	// turnoverTime is zero if it is unknown or above maxTurnoverTime.
+	turnoverTime time.Duration
 }
 
-func (m *turnoverMeter) recordGroup(startTime time.Time, byteCount int) {
+func (m *turnoverMeter) recordGroup(config *Config, startTime time.Time, byteCount int) {
 	if elapsed := startTime.Sub(m.windowStart); elapsed >= turnoverWindow {
-		*m = turnoverMeter{windowStart: startTime, bytesPerSecond: float64(m.windowBytes) / elapsed.Seconds()}
+		next := turnoverMeter{windowStart: startTime}
+		if seconds := elapsed.Seconds() * float64(config.PreallocatedBytes/2) / float64(m.windowBytes); seconds <= maxTurnoverTime.Seconds() {
+			next.turnoverTime = time.Duration(seconds * float64(time.Second))
+		}
+		if 0 < next.turnoverTime && next.turnoverTime < heavyTurnoverTime {
+			next.heavyCount = m.heavyCount + 1
+		}
+		if *m = next; m.heavyCount >= heavyWindowCount {
+			config.Scheduler.NoteHeavyLoad()
+		}
 	}
 	m.windowBytes += byteCount
 }
@@ -27,9 +40,5 @@ func (m *turnoverMeter) recordGroup(startTime time.Time, byteCount int) {
 func (s *Store) GetTurnoverTime() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	seconds := float64(s.config.PreallocatedBytes/2) / math.Max(s.committer.turnover.bytesPerSecond, 1)
-	if seconds > time.Minute.Seconds() {
-		return 0
-	}
-	return time.Duration(seconds * float64(time.Second))
+	return s.committer.turnover.turnoverTime
 }

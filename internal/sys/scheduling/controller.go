@@ -35,6 +35,11 @@ const (
 	// deferralEffectDelay is the time in which the puts that precede a congestion complete.
 	deferralEffectDelay = 3 * time.Second
 
+	// heavyLoadLifetime is how long a Scheduler.NoteHeavyLoad counts. With fewer than minSpareCoreCount cores, the
+	// CPU time of destage costs a burst more than the growth of the log does. See journal/log-turnover.md.
+	heavyLoadLifetime = 3 * time.Second
+	minSpareCoreCount = 16
+
 	// The shared rate pauses for probeDuration in each probePeriod of the wall clock, and so on all
 	// nodes together. Work that lasts for hours would otherwise leave no time to measure the references.
 	probePeriod, probeDuration = 1500 * time.Millisecond, 60 * time.Millisecond
@@ -56,6 +61,8 @@ type controller struct {
 	lastRequestTime, lastCommitTime, lastBulkGrantTime, lastFeedbackTime time.Time
 	// These are the last use of either rate, the last that the reference excludes, and the last wait.
 	lastUseTime, lastGrantTime, lastWaitTime time.Time
+	// heavyLoadEnd is when the last Scheduler.NoteHeavyLoad expires.
+	heavyLoadEnd time.Time
 	// quietStart and quietEnd bound the last completed period in which commits could start undisturbed.
 	quietStart, quietEnd time.Time
 }
@@ -109,6 +116,11 @@ func (c *controller) hasSlowCommits() bool {
 
 func (c *controller) isCongested(now time.Time) bool {
 	return c.hasCommits(now) && (c.burst.isActive() || c.hasSlowCommits())
+}
+
+// defersDestage is isCongested, except under a load that the log could absorb only by growing quickly.
+func (c *controller) defersDestage(now time.Time) bool {
+	return c.isCongested(now) && (now.After(c.heavyLoadEnd) || c.burst.isActive() && coreCount < minSpareCoreCount)
 }
 
 func (c *controller) selectBudget(now time.Time) budgetKind {

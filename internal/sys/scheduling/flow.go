@@ -146,7 +146,7 @@ func (f *Flow) updateState(change func()) {
 }
 
 func (f *Flow) refillFloor(now time.Time) {
-	floor := max(f.floorRate, f.backlog.computeFloor(now, f.scheduler.controller.isCongested(now)))
+	floor := max(f.floorRate, f.backlog.computeFloor(now, f.scheduler.controller.defersDestage(now)))
 	f.floor.refillTokens(now, floor, tokenLifetime)
 }
 

@@ -103,6 +103,16 @@ func (s *Scheduler) ObserveLatency(stage Stage, latency time.Duration) {
 	s.controller.observeLatency(time.Now(), stage, latency)
 }
 
+// NoteHeavyLoad reports that the node's log has been filling so fast that a deferral of destage would write more new blocks than it saves.
+func (s *Scheduler) NoteHeavyLoad() {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.controller.heavyLoadEnd = time.Now().Add(heavyLoadLifetime)
+}
+
 // IsIdle reports whether the node has had no foreground request for idleTimeout.
 func (s *Scheduler) IsIdle() bool { return s == nil || s.queryController((*controller).isIdle) }
 
@@ -176,7 +186,7 @@ func (s *Scheduler) grantInOrder(now time.Time) (isComplete bool) {
 
 // canUseSharedRate is false for destage on a congested node, because the log absorbs its work.
 func (s *Scheduler) canUseSharedRate(f *Flow, now time.Time) bool {
-	return f.class != ClassDestage || !s.controller.isCongested(now)
+	return f.class != ClassDestage || !s.controller.defersDestage(now)
 }
 
 func (s *Scheduler) mustYield(f *Flow, now time.Time) bool {
@@ -186,7 +196,7 @@ func (s *Scheduler) mustYield(f *Flow, now time.Time) bool {
 	case f.class == ClassBulk && len(f.waiting) == 0 && now.Sub(f.lastGrantTime) >= idleTimeout: // An occasional large write.
 		return false
 	case f.class == ClassDestage && f.maxDelay > 0: // The sender has paced it.
-		return s.controller.isCongested(now)
+		return s.controller.defersDestage(now)
 	case f.class == ClassBulk || f.class == ClassDestage: // Without commits, a node's throughput matters most.
 		return s.controller.hasCommits(now)
 	}
