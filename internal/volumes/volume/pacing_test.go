@@ -86,3 +86,21 @@ func TestSlowVolumesPublishEarlyOnlyWhileTheLogTurnsOverQuickly(t *testing.T) {
 		require.InDelta(t, 6, countSlowPublishes(12*time.Second, 60<<10), 2)
 	})
 }
+
+func TestCongestionDefersADirectWriteOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := newDirectOptions()
+		options.Limits.BatchAge, options.Scheduler = datapath.DefaultLimits.BatchAge, scheduling.NewScheduler(nil)
+		f := newSerialFixture(t, options)
+		for _, node := range f.Nodes[1:] {
+			f.Log.Network.SetDelay(f.Nodes[0].Name, node.Name, time.Millisecond)
+		}
+		target := f.createStableDisk("data")
+		schedulingtest.StartBurst(t.Context(), options.Scheduler)
+		target.writeData(0, generateBlock(1))
+		target.writeDirectly(0, 1)
+		start := time.Now()
+		f.waitForHoldRelease()
+		require.Less(t, time.Since(start), 13*time.Second)
+	})
+}

@@ -141,6 +141,7 @@ func (s *sequencer) applyRequest(request *request) error {
 	s.bulk.noteAcknowledgement(request, queuedBytes)
 	if request.group != nil {
 		s.tail.addUsage(record.Cost{Bytes: -int64(request.dataBytes)}, 0)
+		s.tail.noteReference()
 		request.group.releaseBuffers()
 	}
 	return nil

@@ -93,7 +93,7 @@ func (w *Writer) SampleStall() string {
 // isDestageDue excludes the time in which the scheduler of a busy node may grant nothing. It requires the mutex.
 func (t *logTail) isDestageDue() bool {
 	return len(t.frozen) > 0 && (t.config.Scheduler.IsIdle() || t.urgency.flow.GetClass() == scheduling.ClassUrgent ||
-		time.Since(t.frozen[0].firstWriteTime) > t.config.Budget.limits.getMaxDeferralAge())
+		time.Since(t.frozen[0].firstWriteTime) > getMaxDeferralAge(t.config.Budget.limits.BatchAge))
 }
 
 // describeWriteWait returns what the oldest write waits for, or "". It requires the mutex.

@@ -20,6 +20,9 @@ const (
 	minBatchAgePerNode = 50 * time.Millisecond
 )
 
+// heldAgeDivisor shortens the age and the deferral of batches under a GC hold.
+const heldAgeDivisor = 4
+
 // logTail indexes the acknowledged writes until they are published, and counts the cost of all
 // sequenced ones. Its methods require the mutex, unless they take it.
 type logTail struct {
@@ -33,13 +36,15 @@ type logTail struct {
 	urgency destageUrgency
 
 	// image holds the published view and the batches of frozen. active holds the later writes.
-	image                   tail.Image
-	frozen                  []*frozenBatch
-	active                  *tail.Batch
-	activeSince             time.Time
-	batchTimer              *time.Timer
-	published, acknowledged id.Sequence
-	cost                    record.Cost
+	image                       tail.Image
+	frozen                      []*frozenBatch
+	active                      *tail.Batch
+	activeSince, freezeDeadline time.Time
+	batchTimer                  *time.Timer
+	published, acknowledged     id.Sequence
+	cost                        record.Cost
+	// lastReference is the last acknowledged direct write.
+	lastReference id.Sequence
 }
 
 // frozenBatch is a batch on its way through the destager.
@@ -107,10 +112,27 @@ func (t *logTail) appendRequest(payloads [][]byte, last id.Sequence) error {
 	return nil
 }
 
-// getBatchAge lowers Limits.BatchAge while the members' logs would otherwise grow, because first writes to a file are slow.
+// noteReference follows the appendRequest of a direct write.
+func (t *logTail) noteReference() {
+	t.lastReference = t.acknowledged
+	if deadline := t.activeSince.Add(t.getMaxBatchAge()); !t.active.IsEmpty() && deadline.Before(t.freezeDeadline) {
+		t.freezeDeadline = deadline
+		t.batchTimer.Reset(time.Until(deadline))
+	}
+}
+
+// getMaxBatchAge is shorter while the tail has a direct write, whose GC hold keeps all newer garbage of the cluster.
+func (t *logTail) getMaxBatchAge() time.Duration {
+	if t.lastReference > t.published {
+		return t.config.Budget.limits.BatchAge / heldAgeDivisor
+	}
+	return t.config.Budget.limits.BatchAge
+}
+
+// getBatchAge lowers getMaxBatchAge while the members' logs would otherwise grow, because first writes to a file are slow.
 // Behind a frozen batch that would free nothing. See journal/log-turnover.md.
 func (t *logTail) getBatchAge(now time.Time) time.Duration {
-	age := t.config.Budget.limits.BatchAge
+	age := t.getMaxBatchAge()
 	turnoverTime, isKnown := t.config.Log.GetTurnoverTime(now)
 	if !isKnown || len(t.frozen) > 0 {
 		return age
@@ -120,8 +142,9 @@ func (t *logTail) getBatchAge(now time.Time) time.Duration {
 
 // The jitter spreads the publishes of volumes that start together.
 func (t *logTail) startBatchTimer(now time.Time, age time.Duration) {
-	t.activeSince = now
-	t.batchTimer = time.AfterFunc(age*3/4+rand.N(age/2+1), func() {
+	delay := age*3/4 + rand.N(age/2+1)
+	t.activeSince, t.freezeDeadline = now, now.Add(delay)
+	t.batchTimer = time.AfterFunc(delay, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.freezeBatch()
@@ -248,7 +271,7 @@ func (t *logTail) reportBacklog() {
 	if len(t.frozen) > 0 {
 		backlog = scheduling.Backlog{
 			Bytes: t.cost.BudgetBytes, MaxBytes: t.share.getPacingThreshold(),
-			OldestTime: t.frozen[0].firstWriteTime, MaxAge: t.config.Budget.limits.getMaxDeferralAge(),
+			OldestTime: t.frozen[0].firstWriteTime, MaxAge: getMaxDeferralAge(t.getMaxBatchAge()),
 		}
 		// The client of a stream would wait for any deferral within a second.
 		if t.share.isDraining() || t.stream.isStreaming(time.Now()) {

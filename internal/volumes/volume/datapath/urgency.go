@@ -10,7 +10,7 @@ import (
 
 // getMaxDeferralAge returns the age from which the scheduler no longer defers the destage of a write.
 // The default is 50 s, because findings must include a write within a minute.
-func (l Limits) getMaxDeferralAge() time.Duration { return l.BatchAge * 5 / 2 }
+func getMaxDeferralAge(batchAge time.Duration) time.Duration { return batchAge * 5 / 2 }
 
 // destageUrgency holds the reasons, beside its backlog, for which the destage of a volume
 // cannot be deferred. Each lasts until a sequence is published. Its methods require the mutex.
