@@ -246,3 +246,14 @@ func TestDeferralEndsIfCommitsStaySlow(t *testing.T) {
 		require.Greater(t, n.runSteps(5*time.Second).mibPerSecond, 10.0)
 	})
 }
+
+func TestHeavyLoadEndsTheDeferralOfSlowCommits(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		n.diskBytesPerSecond /= 8
+		n.runSteps(time.Second)
+		require.Less(t, n.runSteps(time.Second).mibPerSecond, 1.0)
+		n.scheduler.NoteHeavyLoad()
+		require.Greater(t, n.runSteps(time.Second).mibPerSecond, 10.0)
+		require.True(t, n.scheduler.IsCongested())
+	})
+}
