@@ -29,4 +29,4 @@ Five nodes of 3 GiB and the generator shared three cores, on tmpfs. The retentio
 | And starts a minute earlier | 170,336 | The same. |
 
 Only the priority of the mark remains. The guess that generations were too coarse was wrong: volumes with direct writes, idle ones too, stayed unpublished for 30 to 60 s while direct
-puts stored 200 MB/s, and one such hold keeps all newer garbage. The fix belongs in admission, as a bound on the age of a tail with direct writes. It matters only if a pool fills within minutes.
+puts stored 200 MB/s, and one such hold keeps all newer garbage. [That age is now bounded](log-turnover.md#tails-with-direct-writes). It matters only if a pool fills within minutes.
