@@ -71,6 +71,7 @@ func TestAttributesClassChangesTheWriteLimits(t *testing.T) {
 	volume := f.waitForVolume("data")
 	require.Equal(t, writeLimits{500, 100 << 20}, getWriteLimits(t, cluster, volume))
 	f.ApplyManifest(limitedClaimManifest, "unlimited")
+	cluster.KillNodes(t, "a-1", "a-2")
 	f.waitForField("pvc/data", ".status.currentVolumeAttributesClassName", "unlimited")
 	require.Zero(t, getWriteLimits(t, cluster, volume))
 }

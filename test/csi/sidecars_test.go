@@ -77,6 +77,7 @@ func TestStatefulSetMovesUnchanged(t *testing.T) {
 	startWarmUp(t, clusters, secondVolume.id, "shop")
 	west.ApplyManifest(statefulSetManifest)
 	west.waitForField("events", `.items[?(@.involvedObject.name=="data-orders-0")].message`, "is on its way")
+	clusters.KillNodes(t, "a-1", "b-1")
 	clusters.Run(t, "volume", "move", "--selector", "namespace=shop", "--to", "b", "--to-namespace", "shop", "--warm", "0s")
 	require.Equal(t, secondVolume.id, west.waitForVolume("data-orders-1").id)
 	west.driver.requireVolumeData(t, west.waitForVolume("data-orders-0"), data)

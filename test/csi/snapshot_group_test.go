@@ -94,6 +94,7 @@ func TestVolumeGroupSnapshotRestoresAClaim(t *testing.T) {
 	mount := f.driver.mountVolume(t, f.waitForVolume("data-orders-0"))
 	data := mount.writeRandomData()
 	f.ApplyManifest(groupSnapshotManifest)
+	cluster.KillNodes(t, "a-1", "a-2")
 	f.waitForField("volumegroupsnapshot/nightly", ".status.readyToUse", "true")
 	mount.writeRandomData()
 	mount.unmountVolume()
