@@ -110,6 +110,9 @@ func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name, succes
 		if isPurged(*volume) {
 			return checkNotDeleted(*volume)
 		}
+		if err := checkNotLeaving(*volume); err != nil { // Its message has the present name.
+			return err
+		}
 		if volume.Name != newName {
 			volume.StartLineage()
 		}
@@ -119,7 +122,7 @@ func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name, succes
 			maps.Copy(labeled, volume.Labels)
 			labeled[claimlabels.SupersededByLabel], volume.Labels = successorCluster, labeled
 		}
-		return checkNotLeaving(*volume)
+		return nil
 	}, steps...)
 	return newName, ignoreFullPool(err)
 }
