@@ -24,26 +24,24 @@ func (s *Service) handleCreate(ctx context.Context, peer string, request feedReq
 	r, refusal := s.Records, s.checkNewStandby(ctx, request)
 	var stored feed
 	_, err := s.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
-		existing, exists, err := r.standbys.Read(tx, request.Name)
-		switch stored = existing.Value; {
-		case err != nil:
+		existing, current, err := r.readStandby(tx, request.Name)
+		isOther := existing.ID != request.ID || existing.Peer != peer
+		switch stored = existing; {
+		case ignoreMissingStandby(err) != nil:
 			return err
-		case !exists:
+		case err != nil, isOther && current.Promotion.IsSettled && len(current.Guards) < maxGuardCount:
 			stored = s.newStandby(peer, request)
-			return cmp.Or(refusal, r.putFeed(standbyCreated, stored)(tx))
-		case existing.Value.ID != request.ID || existing.Value.Peer != peer:
+			return cmp.Or(refusal, s.replaceStandby(tx, existing, current, stored, progress{}))
+		case isOther:
 			return fmt.Errorf("%w: cluster %q has a standby of another volume %q; its administrator can run `varve standby delete %[3]s`",
 				volume.ErrExists, s.Cluster, request.Name)
+		case current.Promotion.To != 0:
+			return fmt.Errorf("%w: cluster %q has promoted its standby of %q to %s", volume.ErrExists, s.Cluster, request.Name, current.Promotion.To)
+		case current.Failure.State != Stopped:
+			return nil
 		}
-		current, _, err := r.progress.Read(tx, request.Name)
-		if done := current.Value.Promotion; done.To != 0 {
-			return fmt.Errorf("%w: cluster %q has promoted its standby of %q to %s", volume.ErrExists, s.Cluster, request.Name, done.To)
-		}
-		if err != nil || current.Value.Failure.State != Stopped {
-			return err
-		}
-		current.Value.Failure = failure{}
-		return r.progress.Write(tx, request.Name, current.Value)
+		current.Failure = failure{}
+		return r.progress.Write(tx, request.Name, current)
 	})
 	if err != nil {
 		return struct{}{}, err
@@ -88,7 +86,11 @@ func (s *Service) checkNewStandby(ctx context.Context, request feedRequest) erro
 }
 
 // Delete drops a standby of this cluster with its history, if it exists. The source ends its grant if it answers.
-func (s *Service) Delete(ctx context.Context, name string, conditions ...catalog.Option) error {
+func (s *Service) Delete(ctx context.Context, name string) error {
+	return s.deleteStandby(ctx, name, s.Volumes.RequireUnlocked("drop a standby"))
+}
+
+func (s *Service) deleteStandby(ctx context.Context, name string, condition catalog.Option) error {
 	r := s.Records
 	if current, err := r.progress.Get(ctx, name); err == nil { // Nothing else would complete an interrupted promotion.
 		if err := s.completePromotions(ctx, []*member{{standby: feed{Name: name}, progress: current.Value}}); err != nil {
@@ -104,7 +106,7 @@ func (s *Service) Delete(ctx context.Context, name string, conditions ...catalog
 		}
 		return errors.Join(r.removeStandby(tx, standby, current), catalog.RequestErasure(standby.Volume)(tx))
 	}
-	_, err := s.Catalog.Transact(ctx, append([]catalog.Option{remove, s.Volumes.RequireUnlocked("drop a standby"), s.Volumes.RequireNoClusterHold()}, conditions...)...)
+	_, err := s.Catalog.Transact(ctx, remove, condition, s.Volumes.RequireNoClusterHold())
 	if errors.Is(err, volume.ErrNotFound) {
 		return nil
 	}

@@ -65,6 +65,7 @@ type fixture struct {
 	source, standby        *testCluster
 	listeners, connections sync.Map
 	isLinkCut              atomic.Bool
+	refusedDialCount       atomic.Int64
 	contents               map[clock.Timestamp][]byte
 }
 
@@ -135,6 +136,7 @@ func (f *fixture) startCluster(name string, clusterVersion version.Cluster) *tes
 
 func (f *fixture) dialCluster(ctx context.Context, name string) (net.Conn, error) {
 	if f.isLinkCut.Load() {
+		f.refusedDialCount.Add(1)
 		return nil, errors.New("the link is cut")
 	}
 	listener, _ := f.listeners.Load(name)

@@ -51,7 +51,7 @@ func (f *follower) planProgress(ctx context.Context, reader timeindex.Reader, cu
 	if isHeld {
 		protectedFrom = 0
 	}
-	if count := len(next.Guards); count > 0 { // So a shorter retention at the source makes one guard, and not one for each trim.
+	if count := len(next.Guards); count > 0 { // So a shorter retention at the source makes one guard in each of its periods, and not one for each trim.
 		protectedFrom = max(protectedFrom, next.Guards[count-1].Head.Watermark+1)
 	}
 	reason := f.checkExtension(ctx, reader, current.Head, head, protectedFrom)
@@ -59,7 +59,11 @@ func (f *follower) planProgress(ctx context.Context, reader timeindex.Reader, cu
 		return next, steps, reason
 	}
 	if len(next.Guards) == maxGuardCount {
-		return next, nil, fmt.Errorf("%w, and the standby has %d guards, which is the limit; it continues when one expires", errTooManyGuards, maxGuardCount)
+		remedy := "it continues when one expires"
+		if computeMinRetention(head) < current.MinRetention {
+			remedy = fmt.Sprintf("raise the volume's retention to %s again, or delete and create the standby", current.MinRetention+min(current.MinRetention, retentionMargin))
+		}
+		return next, nil, fmt.Errorf("%w, and the standby has %d guards, which is the limit; %s", errTooManyGuards, maxGuardCount, remedy)
 	}
 	added := guard{Head: current.Head, Pin: id.NewRandom[id.Pin](), CreatedAt: now, Reason: reason.Error()}
 	next.Guards = append(next.Guards, added)

@@ -223,9 +223,11 @@ func (s *Service) fenceSources(ctx context.Context, members []*member, isSourceS
 	})
 }
 
-// waitForLastWrites updates the progress of members until each has all writes of its fenced source, or cannot get them.
+// waitForLastWrites updates the progress of members until each with a fenced source has the instant of the last fence, or cannot get it.
+// Its own fence would not suffice, because the group takes the least watermark.
 func (s *Service) waitForLastWrites(ctx context.Context, members []*member) error {
 	start := time.Now()
+	lastFenceTime := slices.MaxFunc(members, func(a, b *member) int { return cmp.Compare(a.fenceTime, b.fenceTime) }).fenceTime
 	catchUpContext, cancel := context.WithTimeout(ctx, maxCatchUpTime)
 	defer cancel()
 	_ = runConcurrently(members, func(m *member) (err error) { // The followers pull what this does not.
@@ -243,7 +245,7 @@ func (s *Service) waitForLastWrites(ctx context.Context, members []*member) erro
 		for _, m := range members {
 			m.progress = progressByName[m.standby.Name]
 			state := m.progress.Failure.State
-			isComplete = isComplete && (m.progress.Head.Watermark >= m.fenceTime || state == Blocked || state == Stopped || m.progress.Promotion.To != 0)
+			isComplete = isComplete && (m.fenceTime == 0 || m.progress.Head.Watermark >= lastFenceTime || state == Blocked || state == Stopped || m.progress.Promotion.To != 0)
 		}
 		if isComplete || time.Since(start) > catchUpTimeout {
 			return nil

@@ -68,8 +68,12 @@ func TestPromotionWithARunningSourceFencesItAndLosesNothing(t *testing.T) {
 		_, err = f.standby.Volumes.Restore(f.ctx, volume.RestoreRequest{Name: volumeName, To: volume.Instant{Time: first}})
 		require.NoError(t, err)
 
+		_, err = f.standby.Catalog.Transact(f.ctx, catalog.RaiseClusterVersion(version.Cluster3))
+		require.NoError(t, err)
+		_, err = f.standby.Volumes.LockCluster(f.ctx, time.Hour)
+		require.NoError(t, err)
 		time.Sleep(3 * time.Minute)
-		require.Empty(t, f.standby.listPins(), "the standby ends after its minimum retention")
+		require.Empty(t, f.standby.listPins(), "the standby ends after its minimum retention, also under a lock")
 		f.standby.collectGarbage()
 		f.standby.requireContent(volumeName, 0, first)
 	})
@@ -158,6 +162,43 @@ func TestInterruptedGroupPromotionContinuesAtItsInstant(t *testing.T) {
 		}
 		_, err = f.standby.Volumes.Get(f.ctx, "wal")
 		require.NoError(t, err)
+	})
+}
+
+// The catch-up call of the first member fails, and its last head precedes a write and the fence of the second.
+func TestGroupWaitsUntilEveryMemberHasTheLastFence(t *testing.T) {
+	runWithClusters(t, time.Hour, version.MaxCluster, func(t *testing.T, f *fixture) {
+		_, err := f.source.Volumes.Create(f.ctx, volume.CreateRequest{Name: "another", SizeBytes: 1})
+		require.NoError(t, err)
+		require.NoError(t, f.source.Create(f.ctx, "another", f.standby.name))
+		f.createStandby()
+		time.Sleep(5 * time.Second)
+		members, _, _, err := f.standby.listMembers(f.ctx, []string{"another", volumeName}, 0, 0)
+		require.NoError(t, err)
+		require.NoError(t, f.standby.fenceSources(f.ctx, members[:1], false))
+		f.source.CatchUp(f.ctx, "another")
+		last := f.writeBlocks(1)
+		require.NoError(t, f.standby.fenceSources(f.ctx, members[1:], false))
+		members[0].standby.ID++
+		require.NoError(t, f.standby.waitForLastWrites(f.ctx, members))
+		instant, err := selectInstant(members, 0)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, instant, last)
+	})
+}
+
+func TestFailBackReplacesTheStandbyOfAnEarlierPromotion(t *testing.T) {
+	runWithClusters(t, time.Hour, version.MaxCluster, func(t *testing.T, f *fixture) {
+		f.writeBlocks(10)
+		for range 3 {
+			f.createStandby()
+			f.waitForPresent()
+			f.requireHistory()
+			_, err := f.standby.Promote(f.ctx, PromoteRequest{Names: []string{volumeName}})
+			require.NoError(t, err)
+			time.Sleep(10 * time.Second)
+			f.source, f.standby = f.standby, f.source
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -85,5 +86,24 @@ func TestBurstDefersHeadsWithoutAFailure(t *testing.T) {
 		endBurst()
 		require.Zero(t, f.waitForPresent().GuardCount)
 		f.requireHistory()
+	})
+}
+
+func TestCallsShareTheProbesOfAnUnreachablePeer(t *testing.T) {
+	runWithClusters(t, time.Hour, version.MaxCluster, func(t *testing.T, f *fixture) {
+		heal := f.cutLink()
+		errs := make([]error, 100)
+		var calls sync.WaitGroup
+		for index := range errs {
+			calls.Go(func() {
+				time.Sleep(time.Duration(index) * 10 * time.Millisecond)
+				_, errs[index] = callPeer[struct{}](f.ctx, f.standby.Service, f.source.name, peerTimeout, probeMethod, struct{}{})
+			})
+		}
+		time.Sleep(peerTimeout / 2)
+		require.Less(t, f.refusedDialCount.Load(), int64(len(errs)))
+		heal()
+		calls.Wait()
+		require.NoError(t, errors.Join(errs...))
 	})
 }

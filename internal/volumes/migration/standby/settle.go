@@ -20,7 +20,7 @@ func (f *follower) settlePromotion(ctx context.Context, current catalog.Record[p
 		if err != nil || next.Promotion.CreatedAt >= horizon {
 			return err
 		}
-		return f.Delete(ctx, f.standby.Name, requireFeed(f.Records.standbys, f.standby))
+		return f.deleteStandby(ctx, f.standby.Name, requireFeed(f.Records.standbys, f.standby)) // A lock forbids only an early deletion.
 	}
 	if err := f.completeInterruptedPromotion(ctx, next); err != nil {
 		return err

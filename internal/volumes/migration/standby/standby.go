@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/coalesce"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
@@ -92,6 +92,7 @@ type Service struct {
 	Config
 	firstCopySlots *semaphore.Weighted
 	gcStateReader  coalesce.Reader[catalog.GCState]
+	probers        sync.Map // From the name of a peer to *prober.
 }
 
 // NewService registers the service's methods on config.Link.
@@ -138,27 +139,4 @@ func (s *Service) checkSpace() error {
 
 func (s *Service) newFullPoolError() error {
 	return fmt.Errorf("%w, or nearly so, in cluster %q; add nodes or disks there", volume.ErrPoolFull, s.Cluster)
-}
-
-// callPeer waits for an answer until timeout, and for a connection at most peerTimeout. After ErrPeerUnavailable, the outcome is unknown.
-func callPeer[Response, Request any](
-	ctx context.Context, s *Service, peer string, timeout time.Duration, method transport.Method, request Request,
-) (response Response, err error) {
-	callContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	start := time.Now()
-	err = retry.UntilSuccess(callContext, func() (err error) {
-		response, err = link.Call[Response](callContext, s.Link, link.Route{Peer: peer}, method, request)
-		if errors.Is(err, transport.ErrUnreachable) && time.Since(start) < peerTimeout {
-			return err
-		}
-		return retry.Permanent(err)
-	})
-	switch {
-	case errors.Is(err, transport.ErrUnknownMethod):
-		err = newVersionError(peer)
-	case errors.Is(err, transport.ErrUnreachable), err != nil && callContext.Err() != nil && ctx.Err() == nil:
-		err = fmt.Errorf("%w; check the link and `varve cluster status --cluster %s`", ErrPeerUnavailable, peer)
-	}
-	return response, err
 }
