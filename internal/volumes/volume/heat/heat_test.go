@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,6 +62,20 @@ func TestPagesReadOnceSurviveScansAndBulkWrites(t *testing.T) {
 	require.Len(t, m.table.Load().sets, setCount)
 	m.Close()
 	require.Zero(t, store.availableBytes.Load())
+}
+
+func TestMapGrowsToHoldADenseWorkingSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sizeBytes, requestSize = 32 << 30, 128 << 10
+		m := NewStore(Config{}).NewMap()
+		for offset := block.Offset(0); offset < sizeBytes; offset += requestSize {
+			if m.RecordRead(offset, requestSize); offset%(4<<20) == 0 {
+				synctest.Wait()
+			}
+		}
+		synctest.Wait()
+		require.InEpsilon(t, sizeBytes/block.Size, HotSet{entries: m.table.Load().listEntries()}.CountBlocks(), 0.001)
+	})
 }
 
 func TestNewWorkingSetReplacesOldOneInFullMap(t *testing.T) {

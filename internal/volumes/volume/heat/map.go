@@ -7,6 +7,7 @@
 package heat
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -99,7 +100,7 @@ func (m *Map) recordEntry(added entry) {
 		return
 	}
 	m.changeCount.Add(1)
-	if setCount := len(current.sets); setCount < maxSetCount && int(current.entryCount.Load()) > setCount*wayCount*3/8 && m.availableBytes.Load() > 0 {
+	if setCount := len(current.sets); setCount < maxSetCount && int(current.entryCount.Load()) > getGrowthThreshold(setCount) && m.availableBytes.Load() > 0 {
 		select {
 		case m.growthSlot <- struct{}{}:
 			go m.growTable(2 * setCount)
@@ -107,6 +108,9 @@ func (m *Map) recordEntry(added entry) {
 		}
 	}
 }
+
+// getGrowthThreshold returns the entry count at which one set in a thousand has overflowed, if the chunks are random.
+func getGrowthThreshold(setCount int) int { return setCount * wayCount * 5 / 16 }
 
 // growTable releases growthSlot. The new table is visible before the copy, so that accesses during the copy are kept.
 func (m *Map) growTable(setCount int) {
@@ -126,7 +130,7 @@ func (m *Map) growTable(setCount int) {
 // addEntries merges stored entries into m. It must not run after Close.
 func (m *Map) addEntries(entries []entry) {
 	setCount := minSetCount
-	for setCount < maxSetCount && len(entries) > setCount*wayCount*3/8 && m.availableBytes.Load() > 0 {
+	for setCount < maxSetCount && len(entries) > getGrowthThreshold(setCount) && m.availableBytes.Load() > 0 {
 		setCount *= 2
 	}
 	m.growthSlot <- struct{}{}
@@ -139,7 +143,9 @@ func (m *Map) addEntries(entries []entry) {
 // addEntry reports whether the table has gained a block.
 func (t *table) addEntry(added entry) bool {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	ways := &t.sets[added.getChunk()*goldenRatio>>32&uint64(len(t.sets)-1)]
+	// Only the top bits of the product spread consecutive chunks evenly. Crowded sets would evict before the table grows.
+	setIndex, _ := bits.Mul64(added.getChunk()*goldenRatio, uint64(len(t.sets)))
+	ways := &t.sets[setIndex]
 	victimWay, victim := 0, entry(ways[0].Load())
 	for way := range ways {
 		existing := entry(ways[way].Load())
