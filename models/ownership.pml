@@ -3,12 +3,13 @@
  *
  * A move passes through both catalogs and both sets of handover records. A restore replaces a catalog
  * with its backup and keeps the records. The restored cluster replays each move and then selects the owner.
- * A request and its response are one step. Blocks, names and claims by an administrator are left out.
+ * A request and its response are one step. Blocks and names are left out.
  *
  * UNPAIR lets a restored cluster give up a peer. LOSE_RECORDS lets one restore lose the cluster's records.
  * ABANDON lets a source take a volume back from a stopped destination, which returns with a restored catalog.
  * PROMOTE gives cluster 0 a standby in cluster 2. A move between them is a switch-over, and a promotion starts a successor, which is another lineage.
  * FORCE adds promotions without the source's answer, whether or not it is stopped.
+ * CLAIM lets an administrator claim one unconfirmed copy while no peer and no record answers.
  */
 
 #ifndef MOVE_COUNT
@@ -19,6 +20,8 @@
 #endif
 #define OTHER_END(c) (2 - (c))
 #define ENDED 255
+#define CLAIM_EPOCH 8
+#define MAX_EPOCH 14
 #define BIT(index) (1 << (index))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
@@ -34,6 +37,10 @@
 #define UNRECORDED 1
 #define USABLE 2
 
+/* What a cluster has stored, and delivers to its peers: a claim, or the notice that a promotion overrules it. */
+#define CLAIMED 1
+#define OVERRULED 2
+
 #define RUNNING 0
 #define DECIDING 1
 #define REPLAYING 2
@@ -42,20 +49,23 @@
 typedef Catalog {
 	/* The epoch of the confirmed copy or zero, and a bit for the epoch of each unconfirmed one. */
 	byte owned_epoch;
-	byte unconfirmed_epochs;
+	short unconfirmed_epochs;
 	bool is_leaving;
 	byte stages[MOVE_COUNT];
 	/* ENDED once a promotion or a supersession in this cluster has ended the lineage. */
 	byte promoted_epoch;
 	bool has_grant, has_standby;
 	/* NONE, UNRECORDED or USABLE. */
-	byte successor
+	byte successor;
+	/* The source has answered after the promotion, so the standby calls it no more. */
+	bool is_settled;
+	byte notice
 }
 
 typedef Cluster {
 	Catalog catalog, backup;
 	byte records[MOVE_COUNT];
-	byte recorded_promotion;
+	byte recorded_promotion, recorded_notice;
 	bool recorded_grant, recorded_standby, recorded_successor;
 	byte phase;
 	bool has_backup;
@@ -80,6 +90,8 @@ byte move_count, restore_count;
 byte last_owner;
 /* has_successor: one has been usable. may_be_unfenced follows a forced promotion. */
 bool has_successor, may_be_unfenced, has_lost_records;
+/* The claim, which is recorded before it confirms the copy, has raised claimed_epoch in the cluster claimant. */
+byte claimant, claimed_epoch;
 hidden byte i, own, other, peer, epoch;
 
 #define C clusters[c]
@@ -117,6 +129,7 @@ inline copy_catalog(to, from) {
 	to.is_leaving = from.is_leaving;
 	to.promoted_epoch = from.promoted_epoch;
 	to.has_grant = from.has_grant; to.has_standby = from.has_standby; to.successor = from.successor;
+	to.is_settled = from.is_settled; to.notice = from.notice;
 	for (i : 0 .. MOVE_COUNT - 1) { to.stages[i] = from.stages[i] }
 }
 
@@ -225,13 +238,22 @@ inline replay_move(m) {
 }
 
 /* Applies the aborts of a cluster to its unconfirmed copies. */
-inline finish_replay() {
+inline apply_aborts() {
 	for (i : 0 .. MOVE_COUNT - 1) {
 		if
 		:: i < move_count && moves[i].source == c && C.catalog.stages[i] == ABORTED -> replace_epoch(C, moves[i].epoch - 1, ABORT_EPOCH(i))
 		:: else
 		fi
 	}
+}
+
+inline finish_replay() {
+	C.catalog.notice = MAX(C.catalog.notice, C.recorded_notice);
+	apply_aborts();
+	if
+	:: claimed_epoch > 0 && claimant == c && C.catalog.notice != NONE -> replace_epoch(C, claimed_epoch, CLAIM_EPOCH); apply_aborts()
+	:: else
+	fi;
 	C.catalog.promoted_epoch = MAX(C.catalog.promoted_epoch, C.recorded_promotion);
 #ifndef SKIP_GRANT_RECORD
 	C.catalog.has_grant = C.catalog.has_grant || C.recorded_grant;
@@ -249,7 +271,9 @@ inline search_cluster(index) {
 	for (i : 0 .. MOVE_COUNT - 1) {
 		C.highest_epoch = (clusters[index].catalog.stages[i] == IMPORTED -> MAX(C.highest_epoch, moves[i].epoch + TIE_BREAK(moves[i].destination)) : C.highest_epoch)
 	}
-	for (i : 1 .. 7) { C.highest_epoch = (clusters[index].catalog.unconfirmed_epochs & BIT(i) -> MAX(C.highest_epoch, i + TIE_BREAK(index)) : C.highest_epoch) }
+	for (i : 1 .. MAX_EPOCH) { C.highest_epoch = (clusters[index].catalog.unconfirmed_epochs & BIT(i) -> MAX(C.highest_epoch, i + TIE_BREAK(index)) : C.highest_epoch) }
+	C.highest_epoch = MAX(C.highest_epoch, (clusters[index].catalog.notice == CLAIMED -> CLAIM_EPOCH + TIE_BREAK(claimant) : 0));
+	C.highest_epoch = (clusters[index].catalog.notice == OVERRULED -> ENDED : C.highest_epoch);
 	C.asked = C.asked | BIT(index)
 }
 
@@ -257,7 +281,7 @@ inline search_cluster(index) {
 inline select_owner() {
 	search_cluster(c);
 	epoch = 0;
-	for (i : 1 .. 7) { epoch = (C.catalog.unconfirmed_epochs & BIT(i) -> i : epoch) }
+	for (i : 1 .. MAX_EPOCH) { epoch = (C.catalog.unconfirmed_epochs & BIT(i) -> i : epoch) }
 	own = false;
 	for (i : 0 .. MOVE_COUNT - 1) { own = own || C.catalog.stages[i] == UNDECIDED && moves[i].source == c && moves[i].epoch > epoch }
 	if
@@ -265,7 +289,7 @@ inline select_owner() {
 	:: else ->
 		if
 		:: own -> C.catalog.unconfirmed_epochs = BIT(epoch)
-		:: else -> assert(last_owner == c || has_lost_records); C.catalog.owned_epoch = epoch; C.catalog.unconfirmed_epochs = 0
+		:: else -> assert(last_owner == c || has_lost_records || claimed_epoch > 0); C.catalog.owned_epoch = epoch; C.catalog.unconfirmed_epochs = 0
 		fi
 	fi;
 	C.phase = RUNNING; C.asked = 0; C.highest_epoch = 0; C.has_other_owner = false
@@ -365,7 +389,7 @@ proctype run_promotion(byte c) {
 end:
 	do
 	/* The command or, after it, the standby has the source supersede its volume. */
-	:: d_step { (CAN_PROMOTE || HAS_SUCCESSOR(c)) && SOURCE.catalog.has_grant && IS_WRITABLE(OTHER_END(c)) ->
+	:: d_step { (CAN_PROMOTE || HAS_SUCCESSOR(c) && !C.catalog.is_settled) && SOURCE.catalog.has_grant && IS_WRITABLE(OTHER_END(c)) ->
 		SOURCE.catalog.promoted_epoch = ENDED; SOURCE.catalog.owned_epoch = 0 }
 	:: d_step { CAN_PROMOTE && HAS_ANSWERED -> C.catalog.successor = UNRECORDED; C.catalog.promoted_epoch = ENDED; C.recorded_standby = true }
 #ifdef FORCE
@@ -378,12 +402,47 @@ end:
 	:: d_step { IS_ACTIVE(C) && C.catalog.successor == NONE && C.catalog.promoted_epoch > C.recorded_promotion -> C.recorded_promotion = ENDED }
 #endif
 	:: d_step { IS_ACTIVE(C) && C.catalog.successor == UNRECORDED && IS_RECORDED -> C.catalog.successor = USABLE; has_successor = true }
+#ifdef CLAIM
+	:: d_step { HAS_SUCCESSOR(c) && HAS_ANSWERED && !C.catalog.is_settled -> C.catalog.is_settled = true }
+#endif
+	od
+}
+
+/* A notice fences an older copy in cluster c. That stores it if it has done so, or knows where the lineage has gone. Senders repeat it. */
+#define IS_REPLACED(value, epoch) (epoch > 0 && (value == OVERRULED || value == CLAIMED && epoch < CLAIM_EPOCH))
+#define HAS_DEPARTED(value, m) (moves[m].source == c && C.catalog.stages[m] == IMPORTED && IS_REPLACED(value, moves[m].epoch))
+#define ACCEPTS(value) (C.phase != STOPPED && !C.catalog.is_leaving && (IS_REPLACED(value, C.catalog.owned_epoch) || \
+	C.catalog.notice < value && (C.catalog.promoted_epoch == ENDED || HAS_DEPARTED(value, 0) || HAS_DEPARTED(value, MOVE_COUNT - 1))))
+#define NOTICE_OF(index) (clusters[index].phase == STOPPED -> NONE : clusters[index].catalog.notice)
+
+inline apply_notice(value) {
+	own = value;
+	C.catalog.owned_epoch = (IS_REPLACED(own, C.catalog.owned_epoch) -> 0 : C.catalog.owned_epoch);
+	C.catalog.notice = MAX(C.catalog.notice, own);
+	C.recorded_notice = MAX(C.recorded_notice, own)
+}
+
+proctype run_claims(byte c) {
+end:
+	do
+	:: d_step { claimed_epoch == 0 && C.phase != STOPPED && C.catalog.unconfirmed_epochs != 0 && C.catalog.promoted_epoch == 0 ->
+		for (i : 1 .. MAX_EPOCH) { claimed_epoch = (C.catalog.unconfirmed_epochs & BIT(i) -> i : claimed_epoch) }
+		claimant = c; C.catalog.notice = CLAIMED;
+#ifndef SKIP_CLAIM_RECORD
+		C.recorded_notice = CLAIMED;
+#endif
+		C.catalog.owned_epoch = CLAIM_EPOCH; C.catalog.unconfirmed_epochs = C.catalog.unconfirmed_epochs & ~BIT(claimed_epoch) }
+	:: d_step { ACCEPTS(NOTICE_OF((c + 1) % 3)) -> apply_notice(NOTICE_OF((c + 1) % 3)) }
+	:: d_step { ACCEPTS(NOTICE_OF((c + 2) % 3)) -> apply_notice(NOTICE_OF((c + 2) % 3)) }
+#ifndef SKIP_OVERRULING
+	:: d_step { C.catalog.notice == CLAIMED && C.catalog.promoted_epoch == ENDED && ACCEPTS(OVERRULED) -> apply_notice(OVERRULED) }
+#endif
 	od
 }
 
 proctype check_owners() {
 end:
-	atomic { OWNER_COUNT > 1 + may_be_unfenced -> assert(false) }
+	atomic { OWNER_COUNT > 1 + may_be_unfenced + (claimed_epoch > 0) -> assert(false) }
 }
 
 init {
@@ -395,6 +454,9 @@ init {
 		clusters[0].catalog.has_grant = true; clusters[2].catalog.has_standby = true;
 		run run_promotion(0); run run_promotion(2);
 #endif
+#ifdef CLAIM
+		run run_claims(0); run run_claims(1); run run_claims(2);
+#endif
 		run check_owners()
 	}
 	/* Once nothing can happen, there is one owner: no restore has lost a successor, and the first contact has fenced its source. */
@@ -402,6 +464,7 @@ init {
 #elif defined(PROMOTE)
 	timeout -> assert(OWNER_COUNT <= 1 && (!has_successor || HAS_SUCCESSOR(0) || HAS_SUCCESSOR(2)))
 #else
-	timeout -> assert(OWNER_COUNT == 1)
+	/* A claimant that is restored again yields to an owner that its claim then fences. Both copies remain, under other names. */
+	timeout -> assert(OWNER_COUNT == 1 || OWNER_COUNT == 0 && claimed_epoch > 0 && restore_count > 1)
 #endif
 }

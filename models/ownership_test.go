@@ -23,5 +23,13 @@ func TestOwnershipModel(t *testing.T) {
 		name:      "switch-overs and forced promotions",
 		defines:   []string{"PROMOTE", "FORCE"},
 		mutations: []string{"SKIP_PROMOTION_RECORD", "SKIP_GRANT_RECORD", "SKIP_REVERSE_GRANT", "SKIP_REPLAYED_REVERSAL", "MOVE_AWAY_FROM_STANDBY", "IMPORT_AFTER_PROMOTION", "PROMOTE_STALE_STANDBY"},
+	}, {
+		name:      "a false claim",
+		defines:   []string{"CLAIM"},
+		mutations: []string{"SKIP_CLAIM_RECORD"},
+	}, {
+		name:      "a false claim and promotions",
+		defines:   []string{"CLAIM", "PROMOTE", "FORCE", "RESTORE_COUNT=1"},
+		mutations: []string{"SKIP_OVERRULING"},
 	}})
 }

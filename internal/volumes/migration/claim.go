@@ -28,6 +28,8 @@ import (
 const (
 	claimsPerEvent        = 1000
 	claimDeliveryInterval = time.Second
+	// claimRepetitionInterval bounds how long a copy runs that a peer has imported, replayed or promoted only after a delivery.
+	claimRepetitionInterval = time.Minute
 )
 
 // claimMethod tells a peer about claims, so that it fences the copies that they replace.
@@ -82,7 +84,7 @@ func (s *claimLog) replayClaims(ctx context.Context, restore catalog.Restore) er
 	}))
 }
 
-// deliverClaims returns when ctx ends. A new coordinator delivers all claims again.
+// deliverClaims returns when ctx ends.
 func (s *claimLog) deliverClaims(ctx context.Context) error {
 	var cached atomic.Pointer[[]catalog.Record[claimEvent]]
 	group, ctx := errgroup.WithContext(ctx)
@@ -92,9 +94,15 @@ func (s *claimLog) deliverClaims(ctx context.Context) error {
 		})
 	})
 	deliveredRevisions, failureLog := map[registry.PeerIdentity]id.Revision{}, rate.Sometimes{Interval: time.Hour}
+	var repetitionTime time.Time
 	for retry.Sleep(ctx, claimDeliveryInterval) == nil {
 		if records := cached.Load(); records != nil && len(*records) > 0 && s.isCoordinator() {
-			if err := s.deliverToPeers(ctx, *records, deliveredRevisions); err != nil && ctx.Err() == nil {
+			var err error
+			if time.Since(repetitionTime) >= claimRepetitionInterval {
+				clear(deliveredRevisions)
+				repetitionTime, err = time.Now(), s.overruleClaims(ctx, *records)
+			}
+			if err = errors.Join(err, s.deliverToPeers(ctx, *records, deliveredRevisions)); err != nil && ctx.Err() == nil {
 				failureLog.Do(func() {
 					s.Logger.Warn("a peer has not confirmed that it has no copy of a claimed volume", "error", err)
 				})
@@ -102,6 +110,23 @@ func (s *claimLog) deliverClaims(ctx context.Context) error {
 		}
 	}
 	return group.Wait()
+}
+
+// overruleClaims answers the claims of each lineage that a promotion has ended with one in the name of the promoted volume.
+func (s *claimLog) overruleClaims(ctx context.Context, records []catalog.Record[claimEvent]) error {
+	successors, err := s.Standbys.ListEndedLineages(ctx, false)
+	answers := map[id.Lineage]ownership.Claim{}
+	for _, record := range records {
+		for _, claim := range record.Value.Claims {
+			if cluster := successors[claim.Lineage]; cluster != "" {
+				answers[claim.Lineage] = ownership.Claim{Cluster: cluster, Name: claim.Name, Lineage: claim.Lineage, IsPromotion: true}
+			}
+		}
+	}
+	if len(answers) > 0 {
+		_, err = s.handleClaims(ctx, s.Cluster, slices.Collect(maps.Values(answers)))
+	}
+	return err
 }
 
 func (s *claimLog) deliverToPeers(ctx context.Context, records []catalog.Record[claimEvent], deliveredRevisions map[registry.PeerIdentity]id.Revision) error {
@@ -138,14 +163,15 @@ func (s *claimLog) handleClaims(ctx context.Context, _ string, claims []ownershi
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
 	moves, movesErr := s.Registry.ListMoves(ctx, true)
 	events, eventsErr := s.events.ListAll(ctx, s.Handovers, false)
-	if err := errors.Join(versionErr, volumesErr, movesErr, eventsErr); err != nil {
+	successors, successorsErr := s.Standbys.ListEndedLineages(ctx, false)
+	if err := errors.Join(versionErr, volumesErr, movesErr, eventsErr, successorsErr); err != nil {
 		return struct{}{}, err
 	}
-	custody := newCustody(volumes, moves, events)
+	custody := newCustody(volumes, moves, events, successors)
 	maxEpoch := ownership.GetClaimEpoch(s.readTime().Add(expiryMargin))
 	return struct{}{}, runConcurrently(claims, func(claim ownership.Claim) error {
-		if claim.Epoch > maxEpoch || errors.Join(id.ValidateName(claim.Name), id.ValidateName(claim.Cluster)) != nil {
-			return fmt.Errorf("%w: a claim has an invalid name, or a time in the future", volume.ErrInvalidArgument)
+		if claim.Epoch > maxEpoch || claim.IsPromotion != (claim.Epoch == 0) || errors.Join(id.ValidateName(claim.Name), id.ValidateName(claim.Cluster)) != nil {
+			return fmt.Errorf("%w: a claim has an invalid name or epoch", volume.ErrInvalidArgument)
 		}
 		return s.applyClaim(ctx, claim, custody)
 	})
@@ -154,7 +180,7 @@ func (s *claimLog) handleClaims(ctx context.Context, _ string, claims []ownershi
 func (s *claimLog) applyClaim(ctx context.Context, claim ownership.Claim, known custody) error {
 	applied := claimEvent{ID: id.Move(xxhash.Sum64String(fmt.Sprintf("claim/%d/%d", claim.Lineage, claim.Epoch))), Claims: []ownership.Claim{claim}}
 	name, fenced := claim.Name, known.events[applied.ID]
-	if arrived, exists := known.arrivals[claim.Lineage]; exists && arrived.OwnershipEpoch < claim.Epoch {
+	if arrived, exists := known.arrivals[claim.Lineage]; exists && (claim.IsPromotion || arrived.OwnershipEpoch < claim.Epoch) {
 		name, fenced.Volume = arrived.GetClaimedName(), arrived.ID
 		s.Logger.Warn("another cluster has claimed a volume, which is fenced, renamed and put on hold", "volume", name, "cluster", claim.Cluster)
 	}
@@ -180,17 +206,22 @@ func (s *claimLog) applyClaim(ctx context.Context, claim ownership.Claim, known 
 
 // custody is what a cluster knows about the lineages that have passed through it.
 type custody struct {
-	// arrivals has the volumes that a move has brought. No peer can fence any other.
+	// arrivals has the volumes that a move has brought or a claim has confirmed. No peer can fence any other.
 	arrivals map[id.Lineage]catalog.Volume
+	// successors is the result of ListEndedLineages.
+	successors map[id.Lineage]string
 	// departedEpochs has the highest epoch that each lineage has left with, and claimedEpochs the highest of a stored claim.
 	departedEpochs, claimedEpochs map[id.Lineage]id.OwnershipEpoch
 	// departedNames are those of the moves of earlier releases, which have no lineage.
 	departedNames map[string]bool
-	events        map[id.Move]claimEvent
+	// isOverruled means that a stored claim is that of a promotion.
+	isOverruled map[id.Lineage]bool
+	events      map[id.Move]claimEvent
 }
 
-func newCustody(volumes []catalog.Volume, moves []registry.Move, events []claimEvent) custody {
+func newCustody(volumes []catalog.Volume, moves []registry.Move, events []claimEvent, successors map[id.Lineage]string) custody {
 	c := custody{
+		successors: successors, isOverruled: map[id.Lineage]bool{},
 		arrivals: map[id.Lineage]catalog.Volume{}, departedEpochs: map[id.Lineage]id.OwnershipEpoch{}, claimedEpochs: map[id.Lineage]id.OwnershipEpoch{},
 		departedNames: map[string]bool{}, events: map[id.Move]claimEvent{},
 	}
@@ -206,22 +237,32 @@ func newCustody(volumes []catalog.Volume, moves []registry.Move, events []claimE
 			c.departedEpochs[move.Lineage] = max(c.departedEpochs[move.Lineage], move.Epoch)
 		}
 	}
-	for _, record := range volumes {
-		if (hasArrived[record.ID] || record.ImportedTime != 0) && !record.Root.IsZero() {
-			c.arrivals[record.GetLineage()] = record
-		}
-	}
 	for _, stored := range events {
 		c.events[stored.ID] = stored
 		for _, claim := range stored.Claims {
 			c.claimedEpochs[claim.Lineage] = max(c.claimedEpochs[claim.Lineage], claim.Epoch)
+			c.isOverruled[claim.Lineage] = c.isOverruled[claim.Lineage] || claim.IsPromotion
+		}
+	}
+	for _, record := range volumes {
+		if (hasArrived[record.ID] || record.ImportedTime != 0 || c.claimedEpochs[record.GetLineage()] != 0) && !record.Root.IsZero() {
+			c.arrivals[record.GetLineage()] = record
 		}
 	}
 	return c
 }
 
-// needsForwarding reports whether claim replaces a copy that has left, and no stored claim does. That bounds what a peer can store.
+// needsForwarding reports whether claim concerns a copy that has left or was promoted, and no stored claim does. That bounds what a peer can store.
 func (c custody) needsForwarding(claim ownership.Claim) bool {
 	departedEpoch, hasDeparted := c.departedEpochs[claim.Lineage]
-	return (hasDeparted || c.departedNames[claim.Name]) && departedEpoch < claim.Epoch && c.claimedEpochs[claim.Lineage] <= departedEpoch
+	claimedEpoch, hasDeparted := c.claimedEpochs[claim.Lineage], hasDeparted || c.departedNames[claim.Name]
+	switch {
+	case c.isOverruled[claim.Lineage]:
+		return false
+	case claim.IsPromotion:
+		return hasDeparted || claimedEpoch != 0
+	case c.successors[claim.Lineage] != "":
+		return claimedEpoch == 0
+	}
+	return hasDeparted && departedEpoch < claim.Epoch && claimedEpoch <= departedEpoch
 }

@@ -157,6 +157,36 @@ func TestFalseClaimFencesTheOwnerAtTheFirstContact(t *testing.T) {
 	}
 }
 
+func TestPromotionOverrulesAFalseClaim(t *testing.T) {
+	for name, hasMoved := range map[string]bool{"of its source": false, "of an earlier owner": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+				backup, source, target := a.createBackup(), a, b
+				if hasMoved {
+					source, target = b, m.startCluster(&testCluster{name: "c"})
+					m.pairClusters(source, target)
+					m.moveAndSettle(a, b.name)
+				}
+				m.createStandby(source, target)
+				target.promoteStandby(false)
+				time.Sleep(time.Minute)
+				require.NoError(m.t, target.Standbys.Delete(m.ctx, volumeName))
+				m.claimFalsely(a, backup, b)
+				m.pairClusters(a, b)
+				a.waitUntilSuperseded()
+				m.requireOwner(target, 1)
+
+				time.Sleep(3 * claimRepetitionInterval)
+				for _, c := range m.clusters {
+					claims, err := c.claimLog.listClaims(m.ctx, false)
+					require.NoError(m.t, err)
+					require.LessOrEqual(m.t, len(claims), 2, "cluster %s", c.name)
+				}
+			})
+		})
+	}
+}
+
 func TestPeerCannotClaimAVolumeThatHasNeverMoved(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 		record, err := a.Catalog.GetVolumeByName(m.ctx, volumeName)

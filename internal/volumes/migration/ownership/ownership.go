@@ -84,6 +84,8 @@ type Claim struct {
 	Lineage       id.Lineage
 	// The claim has raised the epoch of the copy from PreviousEpoch to Epoch.
 	PreviousEpoch, Epoch id.OwnershipEpoch
+	// IsPromotion means that Cluster has no copy, but the promoted standby that has ended Lineage. It replaces any copy, and has no epochs.
+	IsPromotion bool `cbor:",omitempty"`
 }
 
 // GetClaimEpoch returns the least epoch of a claim at now. It exceeds that of every copy that does not descend from
@@ -108,7 +110,9 @@ func DescribeCluster(cluster string, lineages []id.Lineage, volumes []catalog.Vo
 		raisedEpochs[previous] = max(raisedEpochs[previous], epoch)
 	}
 	for _, claim := range claims {
-		if claim.Cluster == cluster {
+		if claim.IsPromotion {
+			claim.Epoch = promotedEpoch
+		} else if claim.Cluster == cluster {
 			raiseEpoch(offer{claim.Lineage, claim.PreviousEpoch}, claim.Epoch)
 		}
 		if isSelected[claim.Lineage] {
