@@ -59,6 +59,7 @@ type Client struct {
 	// hasRecentReply suppresses the next periodic probe.
 	hasRecentReply atomic.Bool
 	recentLatency  latencyTracker
+	reads          readQueue
 
 	connectionsMutex sync.Mutex
 	connections      map[string]*voterConnection

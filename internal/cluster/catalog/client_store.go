@@ -19,8 +19,7 @@ import (
 // maxMergedResponses bounds the watch responses that wait for a slow observer.
 const maxMergedResponses = 128
 
-// Get implements Store.
-func (c *Client) Get(ctx context.Context, key string) (Entry, error) {
+func (c *Client) readKey(ctx context.Context, key string) (Entry, error) {
 	entry := Entry{Key: key}
 	err := c.callVoter(ctx, "get", func(ctx context.Context, connection *grpc.ClientConn) error {
 		response, err := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte(key)})
@@ -74,8 +73,12 @@ func receiveRange(stream pb.KV_RangeStreamClient, convert func(*mvccpb.KeyValue)
 }
 
 // Commit implements Store.
-func (c *Client) Commit(ctx context.Context, conditions []Condition, writes []Write) (outcome Outcome, err error) {
-	err = c.callVoter(ctx, "commit", func(ctx context.Context, connection *grpc.ClientConn) error {
+func (c *Client) Commit(ctx context.Context, conditions []Condition, writes []Write) (Outcome, error) {
+	return c.runTransaction(ctx, "commit", conditions, writes)
+}
+
+func (c *Client) runTransaction(ctx context.Context, operation string, conditions []Condition, writes []Write) (outcome Outcome, err error) {
+	err = c.callVoter(ctx, operation, func(ctx context.Context, connection *grpc.ClientConn) error {
 		response, err := pb.NewKVClient(connection).Txn(ctx, buildTxnRequest(conditions, writes))
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -75,6 +76,39 @@ func TestCommitsApplyExactlyOnceUnderRandomFaults(t *testing.T) {
 		c.startNodes(targets...)
 	}
 	c.waitUntilUp(c.listIndexes()...)
+	isDone.Store(true)
+	require.NoError(t, group.Wait())
+}
+
+// So many gets share calls. Each worker is the only writer of its volume, so an earlier or a foreign result shows as a wrong epoch.
+func TestConcurrentGetsSeeEarlierCommitsWhileVotersPause(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, 0)
+	var isDone atomic.Bool
+	var group errgroup.Group
+	for worker := range 100 {
+		group.Go(func() error {
+			volume, err := c.catalog.CreateVolume(c.ctx, catalog.Volume{Name: fmt.Sprint(worker)})
+			for err == nil && !isDone.Load() {
+				if volume, err = c.catalog.UpdateVolume(c.ctx, volume, incrementEpoch); err != nil {
+					break
+				}
+				if read, err := c.catalog.GetVolumeByName(c.ctx, volume.Name); err != nil || read.Epoch != volume.Epoch {
+					return errors.Join(err, fmt.Errorf("volume %s has epoch %d, expected %d", volume.Name, read.Epoch, volume.Epoch))
+				}
+				if _, err := c.catalog.GetVolumeByName(c.ctx, "absent"); !errors.Is(err, catalog.ErrNotFound) {
+					return errors.Join(err, errors.New("expected ErrNotFound for an absent name"))
+				}
+			}
+			return err
+		})
+	}
+	for _, index := range c.listIndexes() {
+		c.signalNodes(syscall.SIGSTOP, index)
+		_, err := c.catalog.RaiseGeneration(c.ctx)
+		require.NoError(t, err)
+		c.signalNodes(syscall.SIGCONT, index)
+	}
 	isDone.Store(true)
 	require.NoError(t, group.Wait())
 }
