@@ -172,6 +172,17 @@ func (s *Snapshot) SelectOwner(key uint64) id.Node {
 	return owner
 }
 
+// SelectSpreadOwner assigns the part index of count parts of key, at equal distances in the order of the nodes' names.
+// It falls back to SelectOwner if that node cannot own work.
+func (s *Snapshot) SelectSpreadOwner(key uint64, index, count int) id.Node {
+	if s.storageCount > 0 {
+		if node := s.nodes[(int(key%uint64(s.storageCount))+index*s.storageCount/count)%s.storageCount]; node.CanOwnWork() {
+			return node.Name
+		}
+	}
+	return s.SelectOwner(key + uint64(index))
+}
+
 // Publisher is a View whose owner supplies the snapshots.
 type Publisher struct {
 	snapshot atomic.Pointer[Snapshot]

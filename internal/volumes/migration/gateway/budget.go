@@ -10,8 +10,10 @@ import (
 const (
 	// maxShardBitsPerSecond is about what one TCP connection carries over 30 ms with Linux's default buffers.
 	maxShardBitsPerSecond = 640_000_000
-	minShardCount         = 2
-	maxShardCount         = 64
+	// preferredShardBitsPerSecond applies as far as each shard has a node of its own, which sends three copies of what it pulls.
+	preferredShardBitsPerSecond = 250_000_000
+	minShardCount               = 2
+	maxShardCount               = 64
 
 	// payloadShare is the part of a budget that carries blocks. The rest covers headers,
 	// and keeps the queue short on a link that is no faster than its budget.
@@ -39,12 +41,21 @@ const (
 	minStampBytesPerSecond = 64 << 20
 )
 
-func countShards(bitsPerSecond uint64) int {
-	return int(min(max((bitsPerSecond-1)/maxShardBitsPerSecond+1, minShardCount), maxShardCount))
+// division is how a destination divides the budget of a link.
+type division struct {
+	bitsPerSecond uint64
+	shardCount    int
 }
 
-func getShardBytesPerSecond(bitsPerSecond uint64) float64 {
-	return float64(bitsPerSecond) / 8 / float64(countShards(bitsPerSecond))
+func divideBudget(bitsPerSecond uint64, nodeCount int) division {
+	countShards := func(shardBitsPerSecond uint64) int {
+		return int(min((bitsPerSecond-1)/shardBitsPerSecond+1, maxShardCount))
+	}
+	return division{bitsPerSecond, max(countShards(maxShardBitsPerSecond), min(countShards(preferredShardBitsPerSecond), nodeCount), minShardCount)}
+}
+
+func (d division) getShardBytesPerSecond() float64 {
+	return float64(d.bitsPerSecond) / 8 / float64(d.shardCount)
 }
 
 // budget paces the requests of one shard. A request is charged an estimate of its
@@ -61,8 +72,8 @@ type budget struct {
 	stampedUntil time.Time
 }
 
-func (b *budget) setLinkRate(bitsPerSecond uint64) {
-	b.bytesPerSecond = payloadShare * getShardBytesPerSecond(bitsPerSecond)
+func (b *budget) setDivision(link division) {
+	b.bytesPerSecond = payloadShare * link.getShardBytesPerSecond()
 }
 
 func (b *budget) countBytes(duration time.Duration) int {

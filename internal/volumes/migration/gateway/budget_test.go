@@ -12,7 +12,7 @@ import (
 
 func TestUnusedBudgetDelaysNothing(t *testing.T) {
 	var b budget
-	b.setLinkRate(1e9)
+	b.setDivision(divideBudget(1e9, 2))
 	for priority := range priorityCount {
 		require.LessOrEqual(t, b.getDelay(priority, time.Now()), time.Duration(0))
 	}
@@ -20,7 +20,7 @@ func TestUnusedBudgetDelaysNothing(t *testing.T) {
 
 func TestStampsOfPresentBlocksAreLimited(t *testing.T) {
 	var b budget
-	b.setLinkRate(1e6)
+	b.setDivision(divideBudget(1e6, 2))
 	now := time.Now()
 	require.Zero(t, b.chargeStamps(minStampBytesPerSecond/block.Size, 0, now))
 	require.Zero(t, b.chargeStamps(stampRateFactor, 1, now))
@@ -35,7 +35,8 @@ func TestBudgetFillsLinkWithoutExceedingIt(t *testing.T) {
 		roundTrip := time.Duration(rapid.IntRange(1, 100).Draw(t, "roundTrip")) * time.Millisecond
 		blockBytes := rapid.IntRange(block.Size/4, block.Size+1).Draw(t, "blockBytes")
 		var b budget
-		b.setLinkRate(bitsPerSecond)
+		link := divideBudget(bitsPerSecond, rapid.IntRange(5, 400).Draw(t, "nodeCount"))
+		b.setDivision(link)
 		var pending []charge
 		receivedBytes, start := 0, time.Unix(1, 0)
 		for now := start; now.Sub(start) < duration; now = now.Add(time.Millisecond) {
@@ -50,7 +51,7 @@ func TestBudgetFillsLinkWithoutExceedingIt(t *testing.T) {
 				t.Fatalf("a demand read would wait at %s", now.Sub(start))
 			}
 		}
-		share := float64(8*receivedBytes*countShards(bitsPerSecond)) / duration.Seconds() / float64(bitsPerSecond)
+		share := float64(8*receivedBytes*link.shardCount) / duration.Seconds() / float64(bitsPerSecond)
 		require.InDelta(t, 0.93, share, 0.035)
 	})
 }

@@ -56,19 +56,31 @@ func (g *Gateway) HasMove(ctx context.Context, moveID id.Move) bool {
 	return !errors.Is(err, registry.ErrUnknownMove)
 }
 
+func (g *Gateway) countNodes() int { return g.config.Members.GetSnapshot().CountNodes() }
+
+// getDivision may differ between nodes while the membership changes, which can only make a block cross twice.
+func (g *Gateway) getDivision(peer registry.Peer) division {
+	return divideBudget(peer.BitsPerSecond, g.countNodes())
+}
+
 // selectShard uses hash bytes that do not select the partition.
-func selectShard(peer registry.Peer, hash block.Hash) int {
-	return int(binary.LittleEndian.Uint16(hash[24:])) % countShards(peer.BitsPerSecond)
+func (d division) selectShard(hash block.Hash) int {
+	return int(binary.LittleEndian.Uint16(hash[24:])) % d.shardCount
 }
 
 // callShard repeats a request until some node has run it.
 func callShard[Response, Request any](
 	ctx context.Context, g *Gateway, peer registry.Peer, shardIndex int, method transport.Method, request Request,
 ) (response Response, err error) {
-	key := xxhash.Sum64String(peer.Name) + uint64(shardIndex)*shardCandidateCount
+	key, shardCount := xxhash.Sum64String(peer.Name), g.getDivision(peer).shardCount
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		members := g.config.Members.GetSnapshot()
-		node := g.failover.SelectCandidate(shardCandidateCount, func(rank int) id.Node { return members.SelectOwner(key + uint64(rank)) })
+		node := g.failover.SelectCandidate(shardCandidateCount, func(rank int) id.Node {
+			if rank == 0 {
+				return members.SelectSpreadOwner(key, shardIndex, shardCount)
+			}
+			return members.SelectOwner(key + uint64(rank*maxShardCount+shardIndex))
+		})
 		callContext, cancel := membership.BindToNode(ctx, g.config.Members, node, membership.Node.CanOwnWork, transport.ErrUnreachable)
 		defer cancel(nil)
 		response, err = transport.CallMonitored[Response](callContext, g.config.Endpoint, node, shardTimeout, method, request)
@@ -94,9 +106,9 @@ func (g *Gateway) runOnShards(
 	if err != nil {
 		return err
 	}
-	indexesByShard := map[int][]int{}
+	indexesByShard, link := map[int][]int{}, g.getDivision(peer)
 	for index, hash := range request.Hashes {
-		shardIndex := selectShard(peer, hash)
+		shardIndex := link.selectShard(hash)
 		indexesByShard[shardIndex] = append(indexesByShard[shardIndex], index)
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -138,7 +150,7 @@ func (g *Gateway) OpenConnections(ctx context.Context, moveID id.Move) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for shardIndex := range countShards(peer.BitsPerSecond) {
+	for shardIndex := range g.getDivision(peer).shardCount {
 		for _, priority := range []Priority{PriorityDemand, PriorityHot} {
 			group.Go(func() error {
 				request := pullRequest{Move: moveID, Shard: shardIndex, Priority: priority}

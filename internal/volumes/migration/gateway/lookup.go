@@ -92,7 +92,7 @@ func (r Reader) finishLookup(ctx context.Context, plan timeindex.LookupPlan, mis
 		if err != nil {
 			continue
 		}
-		request := lookupRequest{Move: moveID, Plan: plan, Shard: selectShard(peer, missingPage)}
+		request := lookupRequest{Move: moveID, Plan: plan, Shard: g.getDivision(peer).selectShard(missingPage)}
 		blocks, _ := callShard[[]block.Block](ctx, g, peer, request.Shard, lookupMethod, request)
 		for _, received := range blocks {
 			_ = useContent(received, func(content []byte) { g.config.Pool.AddToCache(received.Hash, content) })

@@ -60,6 +60,8 @@ type pullRequest struct {
 	Move     id.Move
 	Priority Priority
 	Hashes   []block.Hash
+	// NodeCount is that of the destination, from which the source computes the rate of a shard.
+	NodeCount int `cbor:",omitempty"`
 	// The remaining fields are for the shard, and do not cross the link.
 	Shard       int  `cbor:",omitempty"`
 	IsForwarded bool `cbor:",omitempty"`

@@ -11,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
 
 const (
@@ -78,14 +79,14 @@ func (g *Gateway) getShard(ctx context.Context, moveID id.Move, channel int) (*s
 		stored, _ = g.shards.LoadOrStore(route, &shard{Gateway: g, route: route, wake: make(chan struct{}, 1), fetches: map[block.Hash]*fetch{}, moves: map[id.Move]*moveQueue{}})
 	}
 	s := stored.(*shard)
-	s.setLinkRate(peer.BitsPerSecond)
+	s.updateBudget(peer)
 	return s, nil
 }
 
-func (s *shard) setLinkRate(bitsPerSecond uint64) {
+func (s *shard) updateBudget(peer registry.Peer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.budget.setLinkRate(bitsPerSecond)
+	s.budget.setDivision(s.getDivision(peer))
 }
 
 // claimFetches returns a fetch for each hash. The caller must enqueue or finish those that are also in created.

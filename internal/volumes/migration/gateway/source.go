@@ -48,7 +48,7 @@ func (g *Gateway) servePull(ctx context.Context, peer string, request pullReques
 		if err != nil {
 			return nil, err
 		}
-		transport.PaceReplies(ctx, pacingShare*getShardBytesPerSecond(settings.BitsPerSecond))
+		transport.PaceReplies(ctx, pacingShare*divideBudget(settings.BitsPerSecond, request.NodeCount).getShardBytesPerSecond())
 		if err := g.getFlow(request.Priority).Acquire(ctx, len(request.Hashes)*block.Size); err != nil {
 			return nil, err
 		}

@@ -31,7 +31,7 @@ func callSource[Response, Request any](
 		}
 		peer, err := s.getSource(ctx, moveID)
 		if err == nil {
-			s.setLinkRate(peer.BitsPerSecond)
+			s.updateBudget(peer)
 			response, err = link.Call[Response](ctx, s.config.Link, s.route, method, request)
 		}
 		wasAbandoned = errors.Is(err, transport.ErrUnreachable)
@@ -60,7 +60,7 @@ func (s *shard) transferBatch(batch []*fetch, charged *pendingRequest) {
 
 // pullBatch closes the received channel of each fetch, and returns the verified blocks.
 func (s *shard) pullBatch(batch []*fetch, charged charge) []block.Block {
-	request := pullRequest{Move: batch[0].move, Priority: charged.priority, Hashes: listHashes(batch)}
+	request := pullRequest{Move: batch[0].move, Priority: charged.priority, Hashes: listHashes(batch), NodeCount: s.countNodes()}
 	if s.config.Disabled.Priorities {
 		request.Priority = PriorityDemand
 	}

@@ -13,6 +13,9 @@ import (
 const (
 	// putDelay collects the replies of a shard into one put, which costs each holder one sync.
 	putDelay = 40 * time.Millisecond
+	// A shard with a backlog collects backlogPutBytes instead, for at most maxBacklogPutDelay, because each holder gets only a small part.
+	backlogPutBytes    = 3 << 20
+	maxBacklogPutDelay = 160 * time.Millisecond
 	// maxPacedBytes keeps the puts that wait from stopping the pulls.
 	maxPacedBytes = maxUnstoredBytes * 3 / 4
 	// recentHashCount hashes last a shard at least 200 ms, far longer than a read takes from its miss to the shard.
@@ -82,7 +85,11 @@ func (s *shard) acceptReply(charged *pendingRequest, blocks []block.Block, fetch
 	queue := s.getPutQueue(charged.priority)
 	if queue.next == nil {
 		queue.next = new(pendingPut)
-		time.AfterFunc(putDelay, func() { s.runPendingPut(queue, s.getFlow(charged.priority)) })
+		delay := putDelay
+		if charged.move.hasEntries() {
+			delay = max(delay, min(s.budget.getDuration(backlogPutBytes), maxBacklogPutDelay))
+		}
+		time.AfterFunc(delay, func() { s.runPendingPut(queue, s.getFlow(charged.priority)) })
 	}
 	queue.next.blocks, queue.next.fetches = append(queue.next.blocks, blocks...), append(queue.next.fetches, fetches...)
 	queue.next.byteCount += byteCount

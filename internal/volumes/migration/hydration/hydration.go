@@ -26,10 +26,11 @@ import (
 
 const (
 	// A move keeps batchCount batches in flight, which together take windowDuration on the link.
-	batchCount     = 32
-	windowDuration = 800 * time.Millisecond
+	// A batch is divided among all shards, and each part among all holders, so small batches multiply the messages.
+	batchCount     = 16
+	windowDuration = 1600 * time.Millisecond
 	minBatchSize   = 64
-	maxBatchSize   = 4096
+	maxBatchSize   = 32768
 )
 
 // Config holds what all hydrations of a node share.
