@@ -28,6 +28,7 @@ type options struct {
 	isSynthetic, hasStandby     bool
 	promotedSource              string
 	syntheticRunLength          uint64
+	fillPart, fillPartCount     uint64
 	warmTime, observeTime       time.Duration
 	neighborRate                float64
 	bitsPerSecond               uint64
@@ -48,7 +49,7 @@ func addQuantityFlag(target *uint64, parse func(string) (uint64, error), name, u
 
 func main() {
 	o := options{sizeBytes: 3 << 30, hotBytes: 1e9, bitsPerSecond: 500e6}
-	role := flag.String("role", "local", "local, source, destination or report")
+	role := flag.String("role", "local", "local, fill, source, destination or report")
 	flag.StringVar(&o.name, "name", "moved", "prefix of the volume names, and the seed of their content")
 	addQuantityFlag(&o.sizeBytes, units.ParseSize, "size", "`size` of each volume, which is written completely (default 3GiB)")
 	addQuantityFlag(&o.hotBytes, units.ParseSize, "hot", "`size` of the working set, or of the scan (default 1GB)")
@@ -58,7 +59,9 @@ func main() {
 	flag.IntVar(&o.readerCount, "readers", 8, "clients of the database workload")
 	flag.StringVar(&o.workload, "workload", "database", "database, or scan: eight readers of one cold range")
 	flag.BoolVar(&o.isSynthetic, "synthetic", false, "build a full map of repeating blocks directly, instead of writing the volume")
-	flag.Uint64Var(&o.syntheticRunLength, "synthetic-run-length", 256, "adjacent equal blocks of -synthetic; its index pages compress by up to this factor")
+	flag.Uint64Var(&o.syntheticRunLength, "synthetic-run-length", 256, "adjacent equal blocks of -synthetic; its index pages compress by up to this factor. With 0, all blocks are distinct")
+	flag.Uint64Var(&o.fillPartCount, "fill-parts", 1, "machines that put the blocks of -synthetic with -role fill, before the source starts")
+	flag.Uint64Var(&o.fillPart, "fill-part", 0, "fill: this machine's index among those")
 	flag.BoolVar(&o.hasStandby, "standby", false, "create standbys first, so that the move is a switch-over")
 	flag.StringVar(&o.promotedSource, "promote", "", "local: promote standbys instead of a move, with a source that is killed or running")
 	flag.DurationVar(&o.warmTime, "warm", 20*time.Second, "longest warm-up")
@@ -68,7 +71,7 @@ func main() {
 	flag.StringVar(&o.varve, "varve", "./varve", "local: `path` of the varve binary")
 	flag.StringVar(&o.directory, "directory", "", "local: parent `directory` of the clusters")
 	flag.StringVar(&o.configPath, "config", "", "source, destination: client configuration with the paired clusters a and b")
-	flag.StringVar(&o.joinPath, "join", "", "source: join file of cluster a, for -synthetic")
+	flag.StringVar(&o.joinPath, "join", "", "fill, source: join file of cluster a, for -synthetic")
 	flag.StringVar(&o.node, "node", "", "source, destination: the node on this machine")
 	flag.StringVar(&o.metricsURLs, "metrics", "", "destination: comma-separated metrics `URLs` of all nodes of cluster b")
 	flag.Parse()
@@ -89,8 +92,8 @@ func runRole(ctx context.Context, role string, o options) (any, error) {
 	if o.hotBytes < 1<<20 || o.hotBytes > o.sizeBytes/2 || o.workload != "database" && o.workload != "scan" {
 		return nil, errors.New("-hot must be between 1MiB and half of -size, and -workload must be database or scan")
 	}
-	if o.syntheticRunLength == 0 {
-		return nil, errors.New("-synthetic-run-length must be at least 1")
+	if o.fillPart >= o.fillPartCount {
+		return nil, errors.New("-fill-part must be below -fill-parts")
 	}
 	if o.promotedSource != "" && (role != "local" || o.promotedSource != sourceKilled && o.promotedSource != sourceRunning) {
 		return nil, errors.New("-promote must be killed or running, and needs -role local")
@@ -98,6 +101,8 @@ func runRole(ctx context.Context, role string, o options) (any, error) {
 	switch role {
 	case "local":
 		return runLocally(ctx, o)
+	case "fill":
+		return struct{}{}, fillSyntheticVolume(ctx, o, o.getVolumeName(0))
 	case "source":
 		return runSource(ctx, o)
 	case "destination":
@@ -111,5 +116,5 @@ func runRole(ctx context.Context, role string, o options) (any, error) {
 		}
 		return buildReport(o, source, destination), nil
 	}
-	return nil, fmt.Errorf("role %q is not local, source, destination or report", role)
+	return nil, fmt.Errorf("role %q is not local, fill, source, destination or report", role)
 }

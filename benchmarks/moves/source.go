@@ -110,9 +110,9 @@ func ignoreFence(err error) error {
 }
 
 func createFilledVolume(ctx context.Context, o options, cluster *client.Client, volumeIndex int) (w *workload, err error) {
-	if name := o.getVolumeName(volumeIndex); o.isSynthetic {
-		err = createSyntheticVolume(ctx, o, cluster, name)
-	} else {
+	if name := o.getVolumeName(volumeIndex); o.isSynthetic && o.fillPartCount == 1 {
+		err = fillSyntheticVolume(ctx, o, name)
+	} else if !o.isSynthetic {
 		_, err = cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: name, SizeBytes: o.sizeBytes})
 	}
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/tools/bench"
 	"github.com/varve-storage/varve/internal/tools/devcluster"
 )
 
@@ -25,6 +26,9 @@ type promotionReport struct {
 	CommandSeconds float64 `json:"command_s"`
 	// FirstWriteSeconds ends when every volume has acknowledged a write.
 	FirstWriteSeconds float64 `json:"command_to_first_writes_s"`
+	// These are sums over the standby's cluster, in that time.
+	CPUSeconds       float64 `json:"cpu_s"`
+	CatalogCallCount float64 `json:"catalog_calls"`
 }
 
 // createStandbys returns once the standbys in cluster b have every write so far.
@@ -84,6 +88,22 @@ func runPromotion(ctx context.Context, o options, environment *devcluster.Enviro
 	if err := errors.Join(err, retry.Sleep(ctx, settleTime)); err != nil {
 		return result, err
 	}
+	urls := map[string]string{}
+	for _, node := range nodes[len(nodes)/2:] {
+		urls[string(node.Name)] = node.MetricsURL
+	}
+	addCosts := func(sign float64) error {
+		samples, err := bench.NewMetricsSampler(urls)(ctx)
+		for _, metrics := range samples {
+			result.CPUSeconds = roundValue(result.CPUSeconds + sign*metrics[bench.MetricCPUSeconds])
+			result.CatalogCallCount += sign * metrics["varve_catalog_call_seconds_count"]
+		}
+		return err
+	}
+	if err := addCosts(-1); err != nil {
+		return result, err
+	}
+	slog.Info("the promotion starts")
 	start := time.Now()
 	if _, err := target.PromoteStandbys(ctx, &varvev1.PromoteStandbysRequest{Names: slices.Clone(names), SourceIsStopped: o.promotedSource == sourceKilled}); err != nil {
 		return result, err
@@ -93,6 +113,9 @@ func runPromotion(ctx context.Context, o options, environment *devcluster.Enviro
 		return result, err
 	}
 	result.FirstWriteSeconds = roundValue(time.Since(start).Seconds())
+	if err := addCosts(1); err != nil {
+		return result, err
+	}
 	return result, runConcurrently(uint64(o.volumeCount), volumeConcurrency, func(index uint64) error {
 		_, err := workloads[index].readRange(ctx, 0, 2*block.Size)
 		return err

@@ -5,24 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"net"
 	"slices"
 	"sync"
 	"time"
 
-	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/cluster/membership"
-	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/timeindex"
-	"github.com/varve-storage/varve/internal/rpc/transport"
-	"github.com/varve-storage/varve/internal/service/client"
-	"github.com/varve-storage/varve/internal/service/config"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
@@ -32,12 +25,16 @@ const (
 
 	entriesPerPublish = 1 << 18
 	// entriesPerSweep bounds the timeline and the replaced pages that are held in memory.
-	entriesPerSweep = 1 << 25
+	entriesPerSweep = 1 << 24
 	blocksPerPut    = 8192
+	putConcurrency  = 4
 )
 
 // getSyntheticNumber selects the content of a run by Fibonacci hashing, so that the map has no period.
 func (o options) getSyntheticNumber(index block.Index) uint64 {
+	if o.syntheticRunLength == 0 {
+		return uint64(index)
+	}
 	number, _ := bits.Mul64(uint64(index)/o.syntheticRunLength*0x9e3779b97f4a7c15, syntheticContentCount)
 	return number
 }
@@ -71,7 +68,7 @@ func (m *memoryBlocks) GetMany(_ context.Context, hashes []block.Hash, _ pool.Ge
 }
 
 // appendEntries maps the blocks from first to end, and returns a root without history. It drops all other pages.
-func (m *memoryBlocks) appendEntries(ctx context.Context, o options, root block.Hash, data []block.Block, first, end block.Index) (block.Hash, error) {
+func (m *memoryBlocks) appendEntries(ctx context.Context, o options, root block.Hash, getHash func(number uint64) block.Hash, first, end block.Index) (block.Hash, error) {
 	store := timeindex.NewStore(timeindex.Config{})
 	index, indexErr := store.Open(ctx, m, root)
 	clone, cloneErr := store.Open(ctx, m, block.Hash{})
@@ -79,9 +76,19 @@ func (m *memoryBlocks) appendEntries(ctx context.Context, o options, root block.
 		return root, err
 	}
 	for entries := make([]timeindex.Entry, 0, entriesPerPublish); first < end; {
-		for entries = entries[:0]; first < end && len(entries) < entriesPerPublish; first++ {
-			entries = append(entries, timeindex.Entry{Block: first, Hash: data[o.getSyntheticNumber(first)].Hash})
+		entries = entries[:min(end-first, entriesPerPublish)]
+		var hashing sync.WaitGroup
+		for part := range slices.Chunk(entries, blocksPerPut) {
+			partStart := first
+			hashing.Go(func() {
+				for position := range part {
+					index := partStart + block.Index(position)
+					part[position] = timeindex.Entry{Block: index, Hash: getHash(o.getSyntheticNumber(index))}
+				}
+			})
+			first += block.Index(len(part))
 		}
+		hashing.Wait()
 		update, err := index.Prepare(ctx, timeindex.Change{Entries: entries, SizeBytes: o.sizeBytes})
 		if err != nil {
 			return root, err
@@ -105,74 +112,86 @@ func (m *memoryBlocks) appendEntries(ctx context.Context, o options, root block.
 	return update.Root, err
 }
 
-// createSyntheticVolume builds, with the real index code, a map in which every block is allocated.
-func createSyntheticVolume(ctx context.Context, o options, cluster *client.Client, name string) (err error) {
-	blocks, content := make([]block.Block, syntheticContentCount), make([]byte, block.Size)
-	for number := range blocks {
-		generateBlock(content, name, uint64(number))
-		blocks[number] = block.New(content)
-	}
-	pages, root := &memoryBlocks{encoded: map[block.Hash]block.Encoded{}}, block.Hash{}
-	for first, end := block.Index(0), block.Offset(o.sizeBytes).Index(); first < end; first += entriesPerSweep {
-		if root, err = pages.appendEntries(ctx, o, root, blocks, first, min(first+entriesPerSweep, end)); err != nil {
-			return fmt.Errorf("build the map: %w", err)
+func newSyntheticBlock(name string, number uint64) block.Block {
+	content := make([]byte, block.Size)
+	generateBlock(content, name, number)
+	return block.New(content)
+}
+
+func putBlocks(ctx context.Context, writer *pool.Client, first, end uint64, getBlock func(number uint64) block.Block) error {
+	return runConcurrently((end-first+blocksPerPut-1)/blocksPerPut, putConcurrency, func(batchIndex uint64) error {
+		var blocks []block.Block
+		for number := first + batchIndex*blocksPerPut; number < end && len(blocks) < blocksPerPut; number++ {
+			blocks = append(blocks, getBlock(number))
 		}
-	}
-	for hash, encoded := range pages.encoded {
-		blocks = append(blocks, block.Block{Hash: hash, Encoded: encoded})
-	}
-	now := clock.FromTime(time.Now())
-	return storeVolume(ctx, o, cluster, blocks, catalog.Volume{
-		Name: name, SizeBytes: o.sizeBytes, Retention: volume.DefaultRetention, Root: root, CreatedAt: now, EarliestTime: now, PublishedTime: now,
+		_, err := writer.Put(ctx, blocks, pool.PutOptions{})
+		return err
 	})
 }
 
-// storeVolume uses the credential of a node to put blocks and to create the volume that names them.
-func storeVolume(ctx context.Context, o options, cluster *client.Client, blocks []block.Block, record catalog.Volume) error {
-	join, joinErr := config.LoadJoin(o.joinPath)
-	status, statusErr := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
-	if err := errors.Join(joinErr, statusErr); err != nil {
-		return err
-	}
-	var nodes []membership.Node
-	for _, node := range status.Nodes {
-		nodes = append(nodes, membership.Node{Name: id.Node(node.Name), Address: node.Address, Up: true})
-	}
-	members := membership.NewPublisher(membership.NewSnapshot(nodes))
-	dialService := func(ctx context.Context, address string, service pki.Service) (net.Conn, error) {
-		tlsConfig, err := join.Credential.NewClientConfig(service)
-		if err != nil {
-			return nil, err
+// fillSyntheticVolume puts part o.fillPart of the data of a volume in which every block is allocated.
+// Part 0 first creates the volume, whose map keeps a collection from deleting the data.
+func fillSyntheticVolume(ctx context.Context, o options, name string) error {
+	return runAsMember(ctx, o, func(ctx context.Context, metadata *catalog.Catalog, writer *pool.Client) error {
+		if o.fillPart == 0 {
+			if err := createSyntheticVolume(ctx, o, name, metadata, writer); err != nil {
+				return err
+			}
 		}
-		return transport.DialTLS(ctx, address, tlsConfig)
-	}
-	store := catalog.Connect(catalog.ClientConfig{
-		ListVoters: func() []string { return join.Voters },
-		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return dialService(ctx, address, pki.ServiceCatalogClient)
-		},
+		if err := retry.UntilSuccess(ctx, func() error {
+			_, err := metadata.GetVolumeByName(ctx, name)
+			return err
+		}); err != nil {
+			return err
+		}
+		contentCount := uint64(syntheticContentCount)
+		if o.syntheticRunLength == 0 {
+			contentCount = o.sizeBytes / block.Size
+		}
+		return putBlocks(ctx, writer, contentCount*o.fillPart/o.fillPartCount, contentCount*(o.fillPart+1)/o.fillPartCount, func(number uint64) block.Block {
+			return newSyntheticBlock(name, number)
+		})
 	})
-	defer store.Close()
-	endpoint := transport.NewEndpoint(transport.Config{Self: "benchmark", Dial: func(ctx context.Context, name id.Node) (net.Conn, error) {
-		node, _ := members.GetSnapshot().GetNode(name)
-		return dialService(ctx, node.Address, pki.ServiceData)
-	}})
-	defer endpoint.Close()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	metadata := catalog.New(store)
-	tables := placement.NewCache(placement.CacheConfig{Catalog: metadata})
-	go func() { cancel(tables.Run(ctx)) }()
-	writer := pool.NewClient(pool.ClientConfig{Endpoint: endpoint, Catalog: metadata, Members: members, Tables: tables})
+}
 
-	state, err := metadata.GetGCState(ctx)
-	batches := slices.Collect(slices.Chunk(blocks, blocksPerPut))
-	if err := errors.Join(err, runConcurrently(uint64(len(batches)), 4, func(index uint64) error {
-		_, err := writer.Put(ctx, batches[index], pool.PutOptions{})
-		return err
-	})); err != nil {
+func createSyntheticVolume(ctx context.Context, o options, name string, metadata *catalog.Catalog, writer *pool.Client) error {
+	root, pages, buildErr := buildSyntheticMap(ctx, o, name)
+	state, stateErr := metadata.GetGCState(ctx)
+	if err := errors.Join(buildErr, stateErr); err != nil {
 		return err
 	}
-	_, err = metadata.CreateVolume(ctx, record, catalog.RequireFloorAtMost(state.Generation))
+	if err := putBlocks(ctx, writer, 0, uint64(len(pages)), func(number uint64) block.Block { return pages[number] }); err != nil {
+		return err
+	}
+	now := clock.FromTime(time.Now())
+	_, err := metadata.CreateVolume(ctx, catalog.Volume{
+		Name: name, SizeBytes: o.sizeBytes, Retention: volume.DefaultRetention, Root: root, CreatedAt: now, EarliestTime: now, PublishedTime: now,
+	}, catalog.RequireFloorAtMost(state.Generation))
 	return err
+}
+
+// buildSyntheticMap uses the real index code.
+func buildSyntheticMap(ctx context.Context, o options, name string) (root block.Hash, pages []block.Block, err error) {
+	repeatedHashes := make([]block.Hash, syntheticContentCount)
+	for number := range repeatedHashes {
+		repeatedHashes[number] = newSyntheticBlock(name, uint64(number)).Hash
+	}
+	getHash := func(number uint64) block.Hash {
+		if number < syntheticContentCount {
+			return repeatedHashes[number]
+		}
+		var content [block.Size]byte
+		generateBlock(content[:], name, number)
+		return block.ComputeHash(content[:])
+	}
+	memory := &memoryBlocks{encoded: map[block.Hash]block.Encoded{}}
+	for first, end := block.Index(0), block.Offset(o.sizeBytes).Index(); first < end; first += entriesPerSweep {
+		if root, err = memory.appendEntries(ctx, o, root, getHash, first, min(first+entriesPerSweep, end)); err != nil {
+			return root, nil, fmt.Errorf("build the map: %w", err)
+		}
+	}
+	for hash, encoded := range memory.encoded {
+		pages = append(pages, block.Block{Hash: hash, Encoded: encoded})
+	}
+	return root, pages, nil
 }
