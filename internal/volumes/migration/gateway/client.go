@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/membership"
+	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
@@ -108,6 +109,9 @@ func (g *Gateway) runOnShards(
 	}
 	indexesByShard, link := map[int][]int{}, g.getDivision(peer)
 	for index, hash := range request.Hashes {
+		if request.isGrouped {
+			hash = request.Hashes[index-index%pool.MaxHashesPerGet]
+		}
 		shardIndex := link.selectShard(hash)
 		indexesByShard[shardIndex] = append(indexesByShard[shardIndex], index)
 	}
@@ -125,15 +129,26 @@ func (g *Gateway) runOnShards(
 // StoreBlocks returns once each block has three synced copies in this cluster with a GC
 // stamp of at least generation. It pulls the blocks that the cluster lacks under moveID.
 func (g *Gateway) StoreBlocks(ctx context.Context, moveID id.Move, priority Priority, generation id.Generation, hashes []block.Hash) (StoreResult, error) {
-	return g.StorePaced(ctx, moveID, priority, generation, 0, hashes)
+	return g.StorePaced(ctx, moveID, priority, generation, Pacing{}, hashes)
 }
 
-// StorePaced is StoreBlocks whose puts wait up to putDelay to share messages and syncs.
+// Pacing trades the latency of a store for fewer messages.
+type Pacing struct {
+	// PutDelay is how long the puts may wait to share messages and syncs.
+	PutDelay time.Duration
+	// IsGrouped uses as few shards as requests to the source are needed. A block then crosses twice if another request has it at the same time.
+	IsGrouped bool
+}
+
+// StorePaced is StoreBlocks with pacing.
 func (g *Gateway) StorePaced(
-	ctx context.Context, moveID id.Move, priority Priority, generation id.Generation, putDelay time.Duration, hashes []block.Hash,
+	ctx context.Context, moveID id.Move, priority Priority, generation id.Generation, pacing Pacing, hashes []block.Hash,
 ) (StoreResult, error) {
+	if pacing.IsGrouped {
+		hashes = slices.Compact(slices.SortedFunc(slices.Values(hashes), block.Hash.Compare))
+	}
 	var skippedCount, pulledBytes atomic.Uint64
-	request := pullRequest{Move: moveID, Priority: priority, Generation: generation, PutDelay: putDelay, Hashes: hashes}
+	request := pullRequest{Move: moveID, Priority: priority, Generation: generation, PutDelay: pacing.PutDelay, Hashes: hashes, isGrouped: pacing.IsGrouped}
 	err := g.runOnShards(ctx, request, maxHashesPerStore, func(ctx context.Context, peer registry.Peer, part pullRequest, _ []int) error {
 		result, err := callShard[StoreResult](ctx, g, peer, part.Shard, storeMethod, part)
 		skippedCount.Add(result.SkippedCount)

@@ -126,6 +126,22 @@ func TestEachAbsentBlockCrossesOnce(t *testing.T) {
 	}
 }
 
+func TestGroupedStoreUsesOneShard(t *testing.T) {
+	source, destination := newMovePair(t, 10e9)
+	hashes := source.putBlocks(t, 1, 50)
+	_, err := destination.StorePaced(t.Context(), testMove, PriorityIndex, 0, Pacing{IsGrouped: true}, slices.Concat(hashes, hashes, hashes))
+	require.NoError(t, err)
+	require.Equal(t, len(hashes)*encodedSize, source.countServedBytes())
+	for _, hash := range hashes {
+		require.GreaterOrEqual(t, len(destination.pool.ListCopies(hash)), 3)
+	}
+	localShardCount := 0
+	for range destination.shards.Range {
+		localShardCount++
+	}
+	require.LessOrEqual(t, localShardCount, 1)
+}
+
 func TestDemandReadOvertakesQueuedHydration(t *testing.T) {
 	source, destination := newMovePair(t, 100_000)
 	hashes := source.putBlocks(t, 1, 500)

@@ -71,6 +71,7 @@ type pullRequest struct {
 	PutDelay time.Duration `cbor:",omitempty"`
 	// Generation is the least GC stamp that a store leaves on the blocks.
 	Generation id.Generation `cbor:",omitempty"`
+	isGrouped  bool
 }
 
 // lookupRequest asks for the pages and data blocks of a plan. The reply is a []block.Block.

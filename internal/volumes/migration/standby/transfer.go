@@ -71,34 +71,40 @@ func (t *transfer) storeRoot(base block.Hash, head volume.Head) (requireStored c
 	}
 	stores, ctx := errgroup.WithContext(t.ctx)
 	stores.SetLimit(batchCount)
-	var batch []block.Hash
-	flushBatch := func() {
-		if hashes := batch; len(hashes) > 0 && ctx.Err() == nil {
-			stores.Go(func() error { return t.storeBatch(ctx, generation, hashes) })
+	// Pages go to the shards of their hashes, which may still have them from the walk's reads.
+	var pages, data []block.Hash
+	flushBatch := func(batch *[]block.Hash, isGrouped bool) {
+		if hashes := *batch; len(hashes) > 0 && ctx.Err() == nil {
+			stores.Go(func() error {
+				return t.storeBatch(ctx, generation, gateway.Pacing{PutDelay: t.putDelay, IsGrouped: isGrouped}, hashes)
+			})
 		}
-		batch = nil
+		*batch = nil
 	}
-	visit := func(hash block.Hash) {
-		if count := len(batch); count > 0 && batch[count-1] == hash || hash == tail.LostBlockHash {
-			return
-		}
-		if batch = append(batch, hash); len(batch) == batchSize {
-			flushBatch()
+	newVisitor := func(batch *[]block.Hash) func(block.Hash) {
+		return func(hash block.Hash) {
+			if count := len(*batch); count > 0 && (*batch)[count-1] == hash || hash == tail.LostBlockHash {
+				return
+			}
+			if *batch = append(*batch, hash); len(*batch) == batchSize {
+				flushBatch(batch, false)
+			}
 		}
 	}
-	if err = t.Index.NewWalker(t.reader, visit, visit).ValidateSince(ctx, base, head.Root, head.Watermark); err == nil {
-		flushBatch()
+	if err = t.Index.NewWalker(t.reader, newVisitor(&pages), newVisitor(&data)).ValidateSince(ctx, base, head.Root, head.Watermark); err == nil {
+		flushBatch(&pages, false)
+		flushBatch(&data, t.isFast)
 	} else {
 		t.cancel(cmp.Or(context.Cause(ctx), err))
 	}
 	return requireStored, cmp.Or(stores.Wait(), err, t.ctx.Err())
 }
 
-func (t *transfer) storeBatch(ctx context.Context, generation id.Generation, hashes []block.Hash) error {
+func (t *transfer) storeBatch(ctx context.Context, generation id.Generation, pacing gateway.Pacing, hashes []block.Hash) error {
 	if err := t.checkSpace(); err != nil {
 		return err
 	}
-	if _, err := t.Gateway.StorePaced(ctx, t.standby.ID, t.priority, generation, t.putDelay, hashes); err != nil {
+	if _, err := t.Gateway.StorePaced(ctx, t.standby.ID, t.priority, generation, pacing, hashes); err != nil {
 		return err
 	}
 	t.mutex.Lock()
