@@ -31,8 +31,14 @@ type cluster struct {
 	environment *devcluster.Environment
 }
 
-func (c *cluster) getLauncher() devcluster.Launcher {
-	return devcluster.Launcher{Executable: c.binaryPath}
+// getLauncher derives the zone from the initial node count, which removals do not change.
+func (c *cluster) getLauncher(nodeIndex int) (devcluster.Launcher, error) {
+	launcher := devcluster.Launcher{Executable: c.binaryPath}
+	status, err := c.environment.GetStatus()
+	if err == nil && c.zoneCount > 1 {
+		launcher.Arguments = []string{"--zone", fmt.Sprint("zone-", nodeIndex*c.zoneCount/len(status.Nodes))}
+	}
+	return launcher, err
 }
 
 func getNodeName(index int) id.Node { return id.Node(fmt.Sprintf("a-%d", index)) }
@@ -104,7 +110,7 @@ func (c *cluster) listLastNodes(count int) ([]devcluster.NodeStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	return status.Nodes[len(status.Nodes)-count:], nil
+	return status.Nodes[c.nodeCount-count : c.nodeCount], nil
 }
 
 // stopLastNodes signals count nodes at once, and waits until they have exited.
@@ -124,9 +130,19 @@ func (c *cluster) stopLastNodes(ctx context.Context, count int, signal syscall.S
 }
 
 func (c *cluster) startLastNodes(ctx context.Context, count int) error {
+	return c.startNodeRange(ctx, c.nodeCount-count, c.nodeCount)
+}
+
+func (c *cluster) startNodeRange(ctx context.Context, start, end int) error {
 	var starts errgroup.Group
-	for index := c.nodeCount - count; index < c.nodeCount; index++ {
-		starts.Go(func() error { return c.environment.StartNode(ctx, getNodeName(index), c.getLauncher()) })
+	for index := start; index < end; index++ {
+		starts.Go(func() error {
+			launcher, err := c.getLauncher(index)
+			if err != nil {
+				return err
+			}
+			return c.environment.StartNode(ctx, getNodeName(index), launcher)
+		})
 	}
 	return starts.Wait()
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -30,7 +28,12 @@ const (
 	secondCrashDelay = 5 * time.Second
 	minRetention     = 5 * time.Second
 	checkedReadCount = 1000
-	rowFormat        = "%-14v %8v %8v %8v %8v %8v %9v %9v %8v %9v %8v %7v %6v\n"
+	// A cycle starts when one block in garbageDivisor is garbage.
+	garbageDivisor = 25
+	// The events from firstRemovalEvent on leave fewer nodes, so they run only on request.
+	firstRemovalEvent = "lost-node"
+	fillEvent         = "fill"
+	rowFormat         = "%-18v %8v %8v %8v %8v %8v %9v %10v %8v %9v %8v %7v %7v %6v\n"
 )
 
 // agedCluster is a cluster with volumes of distinct blocks.
@@ -58,17 +61,15 @@ var events = []event{
 	{name: "crash", prepare: stopNodes(1, syscall.SIGKILL), run: startNodes(1)},
 	{name: "missed-writes", prepare: (*agedCluster).missWrites, run: startNodes(1)},
 	{name: "three-crashes", prepare: stopNodes(3, syscall.SIGKILL), run: startNodes(3)},
+	{name: "missed-sweep", prepare: (*agedCluster).missSweep, run: startNodes(1)},
 	{name: "fourth-crash", prepare: stopNodes(3, syscall.SIGKILL), run: (*agedCluster).crashDuringRecovery},
-	{
-		name: "all-crash",
-		prepare: func(a *agedCluster, ctx context.Context) error {
-			return a.stopLastNodes(ctx, a.nodeCount, syscall.SIGKILL)
-		},
-		run: func(a *agedCluster, ctx context.Context) error { return a.startLastNodes(ctx, a.nodeCount) },
-	},
+	{name: "all-crash", prepare: (*agedCluster).crashAllNodes, run: (*agedCluster).startAllNodes},
 	{name: "status", run: runClusterCommand("status")},
 	{name: "scrub", run: runClusterCommand("scrub")},
 	{name: "empty-disk", prepare: (*agedCluster).emptyDisk, run: startNodes(1)},
+	{name: firstRemovalEvent, prepare: (*agedCluster).emptyDisk, run: func(a *agedCluster, ctx context.Context) error { return a.removeLastNodes(ctx, 1) }},
+	{name: "all-crash-one-lost", prepare: (*agedCluster).crashAllNodes, run: (*agedCluster).startAllButDestroyedNode},
+	{name: "lost-zone", run: (*agedCluster).loseZone},
 }
 
 func listEventNames() (names []string) {
@@ -101,12 +102,12 @@ func measureEvents(ctx context.Context, c *cluster, output io.Writer) error {
 		}
 		a.probes.uris = append(a.probes.uris, uri)
 	}
-	if err := a.createClones(ctx); err != nil {
+	if err := errors.Join(a.createClones(ctx), a.findFilledVolumes(ctx)); err != nil {
 		return err
 	}
-	fmt.Fprintf(output, rowFormat, "event", "M copies", "seconds", "CPU s", "read MB", "wrote MB", "disk read", "disk wrote", "packs MB", "relocated", "peak MiB", "p99 ms", "errors")
+	fmt.Fprintf(output, rowFormat, "event", "M copies", "seconds", "CPU s", "read MB", "wrote MB", "disk read", "disk wrote", "packs MB", "relocated", "peak MiB", "p50 ms", "p99 ms", "errors")
 	for _, millions := range c.millionsOfCopies {
-		selected := []event{{name: "fill", isIdle: true, run: func(a *agedCluster, ctx context.Context) error { return a.fillVolumes(ctx, millions) }}}
+		selected := []event{{name: fillEvent, isIdle: true, run: func(a *agedCluster, ctx context.Context) error { return a.fillVolumes(ctx, millions) }}}
 		for _, name := range c.eventNames {
 			selected = append(selected, events[slices.Index(listEventNames(), name)])
 		}
@@ -127,6 +128,9 @@ func (a *agedCluster) measureEvent(ctx context.Context, e event, output io.Write
 	defer cancel()
 	if !e.isIdle {
 		defer a.probes.startProbes(ctx)()
+	}
+	if a.evictsIndexes && e.name != fillEvent {
+		go a.evictIndexes(ctx)
 	}
 	if e.prepare != nil { // After the delay, a crash has unpublished writes.
 		if err := errors.Join(retry.Sleep(ctx, time.Second), e.prepare(a, ctx)); err != nil {
@@ -162,17 +166,36 @@ func (a *agedCluster) measureEvent(ctx context.Context, e event, output io.Write
 		fmt.Sprintf("%.1f", endTime.Sub(startTime).Seconds()), formatIncrease(bench.MetricCPUSeconds, 1),
 		formatIncrease(metricReadBytes, megabyte), formatIncrease(metricWrittenBytes, megabyte),
 		formatIncrease(metricDiskReadBytes, megabyte), formatIncrease(metricDiskWrittenBytes, megabyte), formatIncrease(metricPackWrites, megabyte),
-		int64(after.sumIncrease(before, metricRelocatedCopies)), int(after.findPeakMemoryMiB()), fmt.Sprintf("%.1f", float64(latencies.P99)/1e3), errorCount)
+		int64(after.sumIncrease(before, metricRelocatedCopies)), int(after.findPeakMemoryMiB()),
+		fmt.Sprintf("%.2f", float64(latencies.P50)/1e3), fmt.Sprintf("%.2f", float64(latencies.P99)/1e3), errorCount)
 	a.writeSelectedMetrics(output, before, after)
 	return nil
 }
 
+// findFilledVolumes reads the sizes of the volumes that an earlier run has left.
+func (a *agedCluster) findFilledVolumes(ctx context.Context) error {
+	for a.keptDirectory != "" {
+		var volume struct {
+			SizeBytes uint64 `json:"size_bytes"`
+		}
+		if a.runCommand(ctx, &volume, "volume", "show", fmt.Sprint("fill-", len(a.volumeBlockCounts))) != nil {
+			break
+		}
+		a.volumeBlockCounts = append(a.volumeBlockCounts, volume.SizeBytes/block.Size)
+	}
+	return ctx.Err()
+}
+
+func (a *agedCluster) countFilledBlocks() (total uint64) {
+	for _, count := range a.volumeBlockCounts {
+		total += count
+	}
+	return total
+}
+
 // fillVolumes adds volumes until they give each node millionsOfCopies.
 func (a *agedCluster) fillVolumes(ctx context.Context, millionsOfCopies float64) error {
-	missingCount := int64(millionsOfCopies * 1e6 * float64(a.nodeCount) / copiesPerBlock)
-	for _, count := range a.volumeBlockCounts {
-		missingCount -= int64(count)
-	}
+	missingCount := int64(millionsOfCopies*1e6*float64(a.nodeCount)/copiesPerBlock) - int64(a.countFilledBlocks())
 	var fills errgroup.Group
 	fills.SetLimit(a.nodeCount)
 	volumeLimit := min(maxVolumeBlockCount, max(missingCount/int64(a.nodeCount), 1))
@@ -187,8 +210,8 @@ func (a *agedCluster) fillVolumes(ctx context.Context, millionsOfCopies float64)
 }
 
 // writeVolume leaves a new volume detached.
-func (a *agedCluster) writeVolume(ctx context.Context, name string, nodeIndex int, tag, blockCount uint64) error {
-	uri, err := a.createVolume(ctx, name, blockCount*block.Size, nodeIndex)
+func (a *agedCluster) writeVolume(ctx context.Context, name string, nodeIndex int, tag, blockCount uint64, flags ...string) error {
+	uri, err := a.createVolume(ctx, name, blockCount*block.Size, nodeIndex, flags...)
 	if err != nil {
 		return err
 	}
@@ -210,46 +233,4 @@ func (a *agedCluster) checkVolumes(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// createGarbage overwrites a small volume that keeps no history. Each fill has also left the replaced index pages in every pack.
-func (a *agedCluster) createGarbage(ctx context.Context) error {
-	name := fmt.Sprintf("overwritten-%x", rand.Uint32())
-	uri, err := a.createVolume(ctx, name, blocksPerWrite*block.Size, 0, "--retention", minRetention.String())
-	if err != nil {
-		return err
-	}
-	return a.useExport(ctx, name, uri, func(export *nbd.Client) error {
-		return errors.Join(writeBlocks(ctx, export, rand.Uint64(), blocksPerWrite), writeBlocks(ctx, export, rand.Uint64(), blocksPerWrite), retry.Sleep(ctx, minRetention))
-	})
-}
-
-func (a *agedCluster) purgeSmallVolume(ctx context.Context) error {
-	name := fmt.Sprintf("purged-%x", rand.Uint32())
-	if err := a.writeVolume(ctx, name, 0, rand.Uint64(), blocksPerWrite); err != nil {
-		return err
-	}
-	return errors.Join(a.runCommand(ctx, nil, "volume", "delete", name), a.runCommand(ctx, nil, "volume", "purge", name))
-}
-
-func (a *agedCluster) missWrites(ctx context.Context) error {
-	if err := a.stopLastNodes(ctx, 1, syscall.SIGTERM); err != nil {
-		return err
-	}
-	return a.writeVolume(ctx, fmt.Sprintf("missed-%x", rand.Uint32()), 0, rand.Uint64(), missedBlockCount)
-}
-
-func (a *agedCluster) crashDuringRecovery(ctx context.Context) error {
-	if err := errors.Join(a.startLastNodes(ctx, 3), retry.Sleep(ctx, secondCrashDelay), a.stopLastNodes(ctx, 1, syscall.SIGKILL)); err != nil {
-		return err
-	}
-	return a.startLastNodes(ctx, 1)
-}
-
-func (a *agedCluster) emptyDisk(ctx context.Context) error {
-	nodes, err := a.listLastNodes(1)
-	if err := errors.Join(err, a.stopLastNodes(ctx, 1, syscall.SIGKILL)); err != nil {
-		return err
-	}
-	return os.RemoveAll(nodes[0].DataDirectory)
 }

@@ -32,7 +32,7 @@ func newHistoryCommand(o *options) *cobra.Command {
 			if blockCount == 0 || blockCount%blocksPerWrite != 0 || len(passCounts) == 0 || slices.Min(passCounts) < 1 {
 				return fmt.Errorf("--blocks %d must be a positive multiple of %d, and --passes %v positive", blockCount, blocksPerWrite, passCounts)
 			}
-			return runOnNewCluster(command, o, []string{"--gc-interval", "24h"}, func(ctx context.Context, c *cluster, output io.Writer) error {
+			return runOnCluster(command, o, []string{"--gc-interval", "24h"}, func(ctx context.Context, c *cluster, output io.Writer) error {
 				return measureHistories(ctx, c, blockCount, passCounts, output)
 			})
 		},

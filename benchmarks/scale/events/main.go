@@ -25,7 +25,9 @@ import (
 type options struct {
 	cloneCount            int
 	binaryPath, directory string
-	nodeCount             int
+	keptDirectory         string
+	nodeCount, zoneCount  int
+	evictsIndexes         bool
 	nodeArguments         []string
 	millionsOfCopies      []float64
 	eventNames            []string
@@ -63,7 +65,7 @@ func newCommand() *cobra.Command {
 			if !slices.IsSorted(o.millionsOfCopies) {
 				return fmt.Errorf("--sizes %v is not ascending", o.millionsOfCopies)
 			}
-			return runOnNewCluster(command, &o, []string{"--gc-interval", "24h"}, measureEvents)
+			return runOnCluster(command, &o, []string{"--gc-interval", "24h"}, measureEvents)
 		},
 	}
 	flags := command.PersistentFlags()
@@ -73,36 +75,45 @@ func newCommand() *cobra.Command {
 	flags.StringSliceVar(&o.nodeArguments, "node-flags", nil, "further flags of the nodes, such as --repair-rate=1Gbit")
 	flags.StringSliceVar(&o.metricNames, "metrics", nil, "counters whose increase over all nodes is printed after each row")
 	flags.BoolVar(&o.keepsDirectory, "keep", false, "keep the cluster's directory, with its logs and data")
+	flags.IntVar(&o.zoneCount, "zones", 1, "zones, each of consecutive nodes")
 	flags = command.Flags()
+	flags.StringVar(&o.keptDirectory, "resume", "", "continue with the first --nodes nodes of this directory from --keep, and keep it")
+	flags.BoolVar(&o.evictsIndexes, "uncached", false, "evict the hash indexes from the page cache ten times a second")
 	flags.Float64SliceVar(&o.millionsOfCopies, "sizes", []float64{0.3, 3}, "millions of copies per node; each takes about 140 bytes")
-	flags.StringSliceVar(&o.eventNames, "events", listEventNames(), "events to measure at each size, in order")
+	flags.StringSliceVar(&o.eventNames, "events", listEventNames()[:slices.Index(listEventNames(), firstRemovalEvent)], "events to measure at each size, in order, from "+strings.Join(listEventNames(), ","))
 	flags.Float64Var(&o.probeRate, "probe-rate", 208, "commits per second on each of the first three nodes; 0 leaves the cluster idle")
 	flags.DurationVar(&o.eventTimeout, "event-timeout", 20*time.Minute, "longest time of one event")
 	command.AddCommand(newSteadyCommand(&o), newHistoryCommand(&o))
 	return command
 }
 
-// runOnNewCluster starts the nodes, calls measure, and removes the nodes and their data.
-func runOnNewCluster(command *cobra.Command, o *options, nodeArguments []string, measure func(context.Context, *cluster, io.Writer) error) (err error) {
-	directory, err := os.MkdirTemp(o.directory, "varve-scale-")
-	if err != nil {
-		return err
+// runOnCluster starts the nodes, calls measure, and removes the nodes and their data.
+func runOnCluster(command *cobra.Command, o *options, nodeArguments []string, measure func(context.Context, *cluster, io.Writer) error) (err error) {
+	directory, layout := o.keptDirectory, devcluster.Options{}
+	if directory == "" {
+		if directory, err = os.MkdirTemp(o.directory, "varve-scale-"); err != nil {
+			return err
+		}
+		layout.NodeCount = o.nodeCount
 	}
 	defer func() {
-		if o.keepsDirectory {
+		if o.keepsDirectory || o.keptDirectory != "" {
 			fmt.Fprintln(command.ErrOrStderr(), "kept", directory)
 		} else {
 			err = errors.Join(err, os.RemoveAll(directory))
 		}
 	}()
-	common := []string{"--log-preallocation", "32MiB", "--busy-poll", "0s", "--disk-cache-size", "0"}
-	environment, err := devcluster.Prepare(directory, devcluster.Options{NodeCount: o.nodeCount, NodeArguments: slices.Concat(common, nodeArguments, o.nodeArguments)})
+	layout.NodeArguments = slices.Concat([]string{"--log-preallocation", "32MiB", "--busy-poll", "0s", "--disk-cache-size", "0"}, nodeArguments, o.nodeArguments)
+	environment, err := devcluster.Prepare(directory, layout)
 	if err != nil {
 		return err
 	}
 	ctx := command.Context()
 	c := &cluster{options: o, environment: environment}
-	if err = environment.StartAll(ctx, c.getLauncher()); err == nil {
+	if err = c.startLastNodes(ctx, c.nodeCount); err == nil {
+		_, err = c.waitUntilHealthy(ctx)
+	}
+	if err == nil {
 		err = measure(ctx, c, command.OutOrStdout())
 	}
 	cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)

@@ -23,7 +23,7 @@ func newSteadyCommand(o *options) *cobra.Command {
 		Use: "steady [flags] BINARY -- BENCH-FLAGS...", Short: "Print space and compaction every 10 s under `varve bench` with automatic collections",
 		Example: "  events steady ./varve -- --shapes database --size 64MiB --retention 20s --rate 2000 --duration 5m", Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runOnNewCluster(command, o, []string{"--capacity", capacity, "--gc-interval", gcInterval}, func(ctx context.Context, c *cluster, output io.Writer) error {
+			return runOnCluster(command, o, []string{"--capacity", capacity, "--gc-interval", gcInterval}, func(ctx context.Context, c *cluster, output io.Writer) error {
 				return measureSteadyState(ctx, c, arguments[1:], output)
 			})
 		},
