@@ -248,13 +248,7 @@ func trackDeadline(since *time.Time, isDue bool, now time.Time, delay time.Durat
 // and waits until the cache has it.
 func (c *Controller) publishTable(ctx context.Context, next *Table) error {
 	c.reassignSince, c.delistSince = time.Time{}, time.Time{}
-	_, err := newTableCollection(c.config.Catalog).Update(ctx, tableKey, func(stored **Table, exists bool) error {
-		if exists && (*stored).Version != next.Version-1 {
-			return catalog.ErrConflict
-		}
-		*stored = next
-		return nil
-	})
+	_, err := c.config.Catalog.Transact(ctx, func(tx *catalog.Transaction) error { return writeTable(c.config.Catalog, tx, next) })
 	if err == nil {
 		c.config.Logger.Info("published placement table", "version", next.Version,
 			"node_count", len(next.listTargetNodes()), "former_holder_count", next.CountFormerHolders())

@@ -59,8 +59,8 @@ type Config struct {
 	Writer pool.Writer
 	// GetLevel returns the fill level of the pool. By default it is unknown.
 	GetLevel func() space.Level
-	// HasUncheckedCrashes, if set, reports that repair has a check due which a new cycle would extend to all roots.
-	HasUncheckedCrashes func() bool
+	// HasUncheckedLosses, if set, reports that repair has a check due which a new cycle would extend to all roots.
+	HasUncheckedLosses func() bool
 	// Scheduler is optional.
 	Scheduler *scheduling.Scheduler
 	// OpenReader returns the reader for roots whose pages may still be in other clusters. If it is nil, Pool is used.

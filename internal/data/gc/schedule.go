@@ -98,7 +98,7 @@ func (c *coordinator) getFloorDelay() time.Duration {
 }
 
 func (c *coordinator) awaitsCrashCheck(now time.Time) bool {
-	if c.config.HasUncheckedCrashes == nil || !c.config.HasUncheckedCrashes() {
+	if c.config.HasUncheckedLosses == nil || !c.config.HasUncheckedLosses() {
 		c.schedule.crashWaitTime = time.Time{}
 		return false
 	}

@@ -15,15 +15,15 @@ import (
 // scheduleFixture has a pool of 1,000 GB whose last cycle took a given time and has just ended.
 type scheduleFixture struct {
 	*fixture
-	storedBytes         atomic.Int64
-	hasUncheckedCrashes atomic.Bool
+	storedBytes        atomic.Int64
+	hasUncheckedLosses atomic.Bool
 }
 
 func newScheduleFixture(t *testing.T, duration time.Duration) *scheduleFixture {
 	f := &scheduleFixture{}
 	f.storedBytes.Store(100e9)
 	f.fixture = newFixture(t, func(config *Config) {
-		config.HasUncheckedCrashes = f.hasUncheckedCrashes.Load
+		config.HasUncheckedLosses = f.hasUncheckedLosses.Load
 		config.Interval, config.GetLevel = DefaultInterval, func() space.Level {
 			return space.Level{IsKnown: true, CapacityBytes: 1000e9, FreeBytes: 1000e9 - f.storedBytes.Load()}
 		}
@@ -65,7 +65,7 @@ func TestCostlyCycleWaitsForGarbage(t *testing.T) {
 func TestCycleWaitsForTheCheckOfCrashesForABoundedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newScheduleFixture(t, time.Second)
-		f.hasUncheckedCrashes.Store(true)
+		f.hasUncheckedLosses.Store(true)
 		time.Sleep(DefaultInterval + maxCrashWait - time.Minute)
 		require.False(t, f.hasCycleStarted())
 		time.Sleep(2 * time.Minute)

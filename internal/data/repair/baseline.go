@@ -12,13 +12,15 @@ import (
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
 // A baseline is a set of roots, after whose read every node has completed its pending handoffs, and then every node has raised its serial.
 // So each block of those roots is on its three owners, unless one starts with an outdated serial. Crashes can have cost only newer blocks.
-// That ends with a change of the table or of the GC revision, a certain loss, or a catalog restore. The last two delete the baseline.
+// An owner keeps them until it has a certain loss or gives up the partition, and a repair copies them from there.
+// The baseline ends when some partition has no such owner left, with a change of the GC revision, and with a catalog restore.
 
 const (
 	baselineKey = "newest"
@@ -47,10 +49,28 @@ type baseline struct {
 	VolumeRoots map[id.Volume]block.Hash
 	// OtherRoots has the sorted prefixes of the roots of snapshots and pins.
 	OtherRoots []uint64
+
+	// isOnAllOwners means that the table is the same, and that no node has had a certain loss.
+	isOnAllOwners bool
 }
 
 func openBaselines(metadata *catalog.Catalog) *catalog.Collection[baseline] {
 	return catalog.NewCollection[baseline](metadata, "repair-baseline")
+}
+
+// openBaselineLosses has the nodes with a certain loss since the baseline.
+func openBaselineLosses(metadata *catalog.Catalog) *catalog.Collection[[]id.Node] {
+	return catalog.NewCollection[[]id.Node](metadata, "repair-baseline-losses")
+}
+
+func extendBaselineLosses(metadata *catalog.Catalog, names []id.Node) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		record, exists, err := openBaselineLosses(metadata).Read(tx, baselineKey)
+		if !exists {
+			return err
+		}
+		return openBaselineLosses(metadata).Write(tx, baselineKey, mergeNodes(record.Value, names))
+	}
 }
 
 func (b *baseline) addRoots(roots catalog.Roots) {
@@ -86,16 +106,29 @@ func (b *baseline) selectChanges(references []rootReference) (changed []rootRefe
 }
 
 // readBaseline returns nil if there is no valid one.
-func (s *Service) readBaseline(ctx context.Context) (*baseline, error) {
-	record, err := openBaselines(s.config.Catalog).Get(ctx, baselineKey)
-	if errors.Is(err, catalog.ErrNotFound) {
-		return nil, nil
-	}
-	gcRevision, gcErr := s.config.Catalog.GetGCRevision(ctx)
-	if err := errors.Join(err, gcErr); err != nil || record.Value.GCRevision != gcRevision || record.Value.TableVersion != s.config.Tables.GetTable().Version {
+func (s *Service) readBaseline(ctx context.Context) (valid *baseline, err error) {
+	metadata := s.config.Catalog
+	_, err = metadata.Transact(ctx, func(tx *catalog.Transaction) error {
+		valid = nil
+		losses, hasLosses, lossesErr := openBaselineLosses(metadata).Read(tx, baselineKey)
+		record, exists, err := openBaselines(metadata).Read(tx, baselineKey)
+		if !exists || !hasLosses {
+			return errors.Join(err, lossesErr)
+		}
+		hasOwners, err := placement.HasContinuousOwners(metadata, tx, record.Value.TableVersion, losses.Value)
+		if hasOwners {
+			valid = &record.Value
+			valid.isOnAllOwners = len(losses.Value) == 0 && valid.TableVersion == s.config.Tables.GetTable().Version
+		}
+		return err
+	})
+	if err != nil || valid == nil {
 		return nil, err
 	}
-	return &record.Value, nil
+	if gcRevision, err := metadata.GetGCRevision(ctx); err != nil || valid.GCRevision != gcRevision {
+		return nil, err
+	}
+	return valid, nil
 }
 
 // maintainBaseline works only on the resolver of a large pool without unresolved losses or former holders.
@@ -159,7 +192,7 @@ func (s *Service) renewBaseline(ctx context.Context, current *view, next *baseli
 			return err
 		}
 		return openBaselines(s.config.Catalog).Write(tx, baselineKey, *next)
-	})
+	}, openBaselineLosses(s.config.Catalog).PutRecord(baselineKey, []id.Node{}))
 	return err
 }
 

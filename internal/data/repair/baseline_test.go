@@ -156,26 +156,77 @@ func TestSweepOfACycleThatStartedBeforeTheBaselineHidesNoLoss(t *testing.T) {
 	})
 }
 
-func TestEventsThatCanCostOldBlocksEndTheBaseline(t *testing.T) {
+func TestCollectionEndsTheBaseline(t *testing.T) {
 	t.Parallel()
-	for name, event := range map[string]func(context.Context, *baselineFixture){
-		"lost disk":    func(_ context.Context, f *baselineFixture) { f.wipeNodes("n4") },
-		"table change": func(_ context.Context, f *baselineFixture) { f.StartNode("n5", nil) },
-		"collection": func(ctx context.Context, f *baselineFixture) {
-			state, err := f.Catalog.RaiseGeneration(ctx)
-			require.NoError(f.t, err)
-			_, err = f.Catalog.RaiseFloor(ctx, state.Generation)
-			require.NoError(f.t, err)
+	synctest.Test(t, func(t *testing.T) {
+		f := newBaselineFixture(t, pooltest.ClusterOptions{}, 1000)
+		state, err := f.Catalog.RaiseGeneration(f.ctx)
+		require.NoError(t, err)
+		_, err = f.Catalog.RaiseFloor(f.ctx, state.Generation)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		f.crashNodes("n0", "n1", "n2", "n3", "n4")
+		f.waitUntilHealthy()
+		require.Greater(t, f.countLookups(), uint64(1000))
+	})
+}
+
+func TestBaselineOutlastsEventsThatLeaveEachPartitionAnOwner(t *testing.T) {
+	t.Parallel()
+	for name, event := range map[string]func(*baselineFixture){
+		"lost disks": func(f *baselineFixture) { f.wipeNodes("n4", "n5") },
+		"new node":   func(f *baselineFixture) { f.StartNode("n6", nil) },
+		"destroyed node": func(f *baselineFixture) {
+			f.killNode("n5")
+			f.Members.SetState("n5", membership.Destroyed)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				f := newBaselineFixture(t, pooltest.ClusterOptions{}, 1000)
-				event(t.Context(), f)
-				time.Sleep(time.Second)
-				f.crashNodes("n0", "n1", "n2", "n3", "n4")
-				f.waitUntilHealthy()
-				require.Greater(t, f.countLookups(), uint64(1000))
+				f := newBaselineFixture(t, pooltest.ClusterOptions{NodeCount: 6, PartitionCount: 8}, 1000)
+				f.writeBlocks(10)
+				event(f)
+				time.Sleep(100 * time.Millisecond) // The table changes.
+				f.crashNodes("n0", "n1", "n2", "n3")
+				f.waitUntilConverged()
+				f.requireOnlyOnOwners(generateShortBlocks(0, 1010), 0)
+				require.InDelta(t, 55, f.countLookups(), 45)
+			})
+		})
+	}
+}
+
+func TestBaselineHidesNoOldBlockOfAPartitionWithoutAContinuousOwner(t *testing.T) {
+	t.Parallel()
+	drainNodes := func(f *baselineFixture, names ...id.Node) {
+		for _, name := range names {
+			f.Members.SetState(name, membership.Draining)
+		}
+		f.waitUntilConverged()
+	}
+	// Each function precedes the start of all owners from images that lack the block.
+	for name, replaceOwners := range map[string]func(*baselineFixture, []id.Node){
+		"drained": func(f *baselineFixture, owners []id.Node) { drainNodes(f, owners...) },
+		"drained or wiped": func(f *baselineFixture, owners []id.Node) {
+			drainNodes(f, owners[1:]...)
+			f.wipeNodes(owners[0])
+			f.getService(owners[0]).config.BaselineBlockCount = math.MaxUint64
+			f.waitUntilConverged()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newBaselineFixture(t, pooltest.ClusterOptions{NodeCount: 6, PartitionCount: 8}, 1000)
+				synctest.Wait()
+				for _, node := range f.ListNodes() { // A new baseline would make those images outdated.
+					f.getService(node.Name).config.BaselineBlockCount = math.MaxUint64
+				}
+				hash := generateShortBlocks(3, 1)[0].Hash
+				replaceOwners(f, f.listOwners(hash))
+				f.revertBlock(hash)
+				f.requireOneLostBlock()
 			})
 		})
 	}

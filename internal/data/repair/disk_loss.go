@@ -168,8 +168,12 @@ func (d *diskLosses) watchRecords(ctx context.Context) error {
 // addNodes writes the record of a node that is in the set already too, so that a resolution in progress keeps it.
 func (d *diskLosses) addNodes(ctx context.Context, cause lossCause, names ...id.Node) error {
 	var steps []catalog.Option
-	if cause != lossByCrash {
+	switch cause {
+	case lossCertain:
+		steps = append(steps, extendBaselineLosses(d.catalog, names))
+	case lossByRestore:
 		steps = append(steps, openBaselines(d.catalog).DeleteRecord(baselineKey))
+	case lossByCrash:
 	}
 	if cause == lossCertain || d.members.GetSnapshot().GetClusterVersion() < version.Cluster3 {
 		steps = append(steps, func(tx *catalog.Transaction) error { return d.extendList(tx, names, cause != lossCertain) })

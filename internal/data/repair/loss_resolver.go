@@ -56,6 +56,9 @@ func (s *Service) resolveIfRepaired(ctx context.Context) error {
 		return s.repeatPostponedWalk(ctx)
 	}
 	status := s.GetClusterStatus(ctx)
+	if status.areTargetsRepaired { // A source may have reported before the last pull made it discard a corrupt copy.
+		status = s.GetClusterStatus(ctx)
+	}
 	if slices.ContainsFunc(status.diskLosses, func(name id.Node) bool { return !slices.Contains(losses.nodes, name) }) {
 		return nil
 	}
@@ -75,7 +78,7 @@ func (s *Service) resolveIfRepaired(ctx context.Context) error {
 		return s.checkSuspectedLosses(ctx, losses, listPartitionsAtRisk(status.table, losses.nodes, losses.certain))
 	}
 	if !status.isRepaired || len(losses.nodes) >= placement.OwnerCount {
-		report, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true, TrustsRepair: true})
+		report, err := s.checkPartitions(ctx, nil, walkOptions{PullsData: true, TrustsRepair: true})
 		// A walk ends at a lost index page, so a holder that is down may have the last copy of a block that it did not reach.
 		keepsDownHolders := !status.isRepaired && len(report.Problems) > 0
 		if keepsDownHolders || report.UnavailableBlockCount > 0 {
@@ -84,7 +87,7 @@ func (s *Service) resolveIfRepaired(ctx context.Context) error {
 		if err != nil || keepsDownHolders {
 			return err
 		}
-		s.config.Logger.Warn("checked all retained blocks after the loss of several disks",
+		s.config.Logger.Warn("checked the retained blocks after the loss of several disks",
 			"nodes", losses.nodes, "lost_block_count", report.LostBlockCount, "problems", report.Problems)
 	}
 	return s.diskLosses.clearSet(ctx, losses)

@@ -79,6 +79,8 @@ type clusterScrub struct {
 	options walkOptions
 	// baseline, if set, has the roots that need no check.
 	baseline *baseline
+	// needsAllOwners means that baseline.isOnAllOwners must still hold after the walks.
+	needsAllOwners bool
 	walkSlot scheduling.StaggerSlot
 	// timedOutVolumes has each id.Volume whose source has timed out, so that its other roots do not wait again.
 	timedOutVolumes sync.Map

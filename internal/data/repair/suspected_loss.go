@@ -59,26 +59,28 @@ func (c *clusterScrub) confirmScope(ctx context.Context) error {
 		return nil
 	}
 	current, err := c.readBaseline(ctx)
-	if err == nil && current == nil {
+	if err == nil && (current == nil || c.needsAllOwners && !current.isOnAllOwners) {
 		err = errScopeFailed
 	}
 	return err
 }
 
-// checkPartitions checks the blocks in partitions that are newer than the baseline, and all blocks if it finds a problem.
-func (s *Service) checkPartitions(ctx context.Context, partitions []id.Partition) (report ScrubReport, err error) {
-	options := walkOptions{SourceTimeout: firstSourceTimeout, TrustsRepair: true}
+// checkPartitions checks the blocks that are newer than the baseline, in partitions or in all if that is nil, and all blocks if it finds a problem.
+// All owners must have answered and completed their repair.
+func (s *Service) checkPartitions(ctx context.Context, partitions []id.Partition, options walkOptions) (report ScrubReport, err error) {
 	scrub := s.newClusterScrub(options)
 	if len(partitions) < s.config.Tables.GetTable().GetPartitionCount() {
 		scrub.options.Partitions = partitions
 	}
-	if scrub.baseline, err = s.readBaseline(ctx); err != nil {
-		return report, err
+	if s.getDamage() == (damageRecord{}) { // Otherwise the baseline may name missing blocks.
+		if scrub.baseline, err = s.readBaseline(ctx); err != nil {
+			return report, err
+		}
 	}
 	if report, err = s.runLossCheck(ctx, scrub); errors.Is(err, errScopeFailed) {
 		return s.checkRetainedBlocks(ctx, options)
 	}
-	s.config.Logger.Info("checked the blocks that crashes can have cost", "block_count", report.CheckedBlockCount,
+	s.config.Logger.Info("checked the blocks that the losses can have cost", "block_count", report.CheckedBlockCount,
 		"partition_count", len(partitions), "has_baseline", scrub.baseline != nil, "error", err)
 	return report, err
 }
@@ -88,7 +90,7 @@ func (s *Service) checkSuspectedLosses(ctx context.Context, losses lossSet, part
 	if len(partitions) == 0 {
 		return s.diskLosses.clearSet(ctx, losses)
 	}
-	report, err := s.checkPartitions(ctx, partitions)
+	report, err := s.checkPartitions(ctx, partitions, walkOptions{SourceTimeout: firstSourceTimeout, TrustsRepair: true})
 	isSourceAway := report.isSourceUnavailable() && len(s.ListAwaitedNodes()) == 0 && s.GetClusterStatus(ctx).isRepaired
 	// A hydration does not pull a block twice, so the later walk must pull the remote ones.
 	if isSourceAway || err == nil && report.RemoteBlockCount > 0 {
@@ -106,7 +108,7 @@ func (s *Service) checkSuspectedLosses(ctx context.Context, losses lossSet, part
 	return s.diskLosses.clearSet(ctx, losses)
 }
 
-// checkCrashesEarly resolves losses while nodes are absent, because their replacement will end the baseline. Its blocks
+// checkCrashesEarly resolves losses while nodes are absent, which their replacement would otherwise wait for. The baseline's blocks
 // are still on their owners, and the check gives each newer one three copies on the other nodes. Without success it has no effect.
 func (s *Service) checkCrashesEarly(ctx context.Context, losses lossSet) (err error) {
 	if time.Now().Before(s.nextEarlyCheck) {
@@ -115,9 +117,10 @@ func (s *Service) checkCrashesEarly(ctx context.Context, losses lossSet) (err er
 	startTime := time.Now()
 	defer func() { s.nextEarlyCheck = time.Now().Add(max(time.Since(startTime), minEarlyCheckInterval)) }()
 	scrub := s.newClusterScrub(walkOptions{SourceTimeout: firstSourceTimeout})
-	if scrub.baseline, err = s.readBaseline(ctx); scrub.baseline == nil {
+	if scrub.baseline, err = s.readBaseline(ctx); scrub.baseline == nil || !scrub.baseline.isOnAllOwners {
 		return err
 	}
+	scrub.needsAllOwners = true
 	report, err := s.runLossCheck(ctx, scrub)
 	if err != nil || report.RemoteBlockCount > 0 {
 		return err
@@ -139,10 +142,9 @@ func (s *Service) repeatPostponedWalk(ctx context.Context) error {
 	return err
 }
 
-// HasUncheckedCrashes reports whether a check is due that the start of a collection would extend to all roots.
-func (s *Service) HasUncheckedCrashes() bool {
-	losses := s.diskLosses.getSet()
-	return len(losses.nodes) >= placement.OwnerCount && len(losses.certain) == 0
+// HasUncheckedLosses reports whether a check is due that the start of a collection would extend to all roots.
+func (s *Service) HasUncheckedLosses() bool {
+	return len(s.diskLosses.getSet().nodes) >= placement.OwnerCount
 }
 
 // WaitUntilLossesAreChecked returns once no walk is due that may have to pull lost blocks from the source of a move.

@@ -19,9 +19,9 @@ func (p *process) openCollector() (err error) {
 		Store: p.blocks, Index: p.index, Pool: p.pool, Writer: p.pool, OpenReader: p.openImportReader, ApplyRetention: p.volumes.ApplyRetention,
 		PublishDirectWrites: p.volumes.AdvanceGCHolds, EraseCopies: p.eraseCopies,
 		FS: p.environment.FS, SpoolDirectory: p.getDataPath("gc-marks"), Interval: p.options.GCInterval,
-		WaitForCopies:       func(ctx context.Context) error { return p.repair.Load().WaitForCopies(ctx) },
-		HasUncheckedCrashes: func() bool { return p.repair.Load().HasUncheckedCrashes() },
-		GetLevel:            p.spaceAccount.GetLevel, Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
+		WaitForCopies:      func(ctx context.Context) error { return p.repair.Load().WaitForCopies(ctx) },
+		HasUncheckedLosses: func() bool { return p.repair.Load().HasUncheckedLosses() },
+		GetLevel:           p.spaceAccount.GetLevel, Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
 	})
 	return err
 }
