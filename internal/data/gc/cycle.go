@@ -19,6 +19,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
 const (
@@ -57,7 +58,9 @@ type cycle struct {
 	shards      [][]root
 	shardStates []shardState
 	isSwept     bool
-	report      Report
+	// garbage sums sweepResponse.Garbage over the sweeps of each node that has taken part in all of them.
+	garbage map[id.Node]map[id.Partition]blockstore.Summary
+	report  Report
 }
 
 type step func(context.Context) error
@@ -192,6 +195,11 @@ func (c *cycle) sweepNodes(ctx context.Context) error {
 	if err := c.runSweeps(ctx); err != nil {
 		return err
 	}
+	if c.passes.isLastPass() && c.config.RecordSweeps != nil {
+		if err := c.config.RecordSweeps(ctx, c.report.Generation, c.garbage); err != nil {
+			c.config.Logger.Warn("repair will compare the nodes that missed the sweep in full", "error", err)
+		}
+	}
 	c.mutex.Lock()
 	c.isSwept = c.passes.isLastPass()
 	c.mutex.Unlock()
@@ -224,7 +232,23 @@ func (c *cycle) runSweepRound(ctx context.Context) (map[id.Node]sweepResponse, e
 	responses := map[id.Node]sweepResponse{}
 	return responses, callNodes(ctx, c, func(node id.Node, session sessionID) (sweepResponse, error) {
 		return callWhileUp[sweepResponse](ctx, c.config, node, sweepMethod, session)
-	}, func(node id.Node, response sweepResponse) { responses[node] = response })
+	}, func(node id.Node, response sweepResponse) {
+		responses[node] = response
+		c.recordGarbage(node, response.Garbage)
+	})
+}
+
+// recordGarbage requires c.mutex.
+func (c *cycle) recordGarbage(node id.Node, garbage map[id.Partition]blockstore.Summary) {
+	if c.garbage == nil {
+		c.garbage = map[id.Node]map[id.Partition]blockstore.Summary{}
+	}
+	if c.garbage[node] == nil {
+		c.garbage[node] = map[id.Partition]blockstore.Summary{}
+	}
+	for partition, summary := range garbage {
+		addGarbage(c.garbage[node], partition, summary)
+	}
 }
 
 // endSessions frees the marks on all nodes, excluded ones too.
@@ -318,6 +342,7 @@ func (c *cycle) excludeNode(node id.Node, cause string) {
 		c.addProblem(fmt.Sprintf("node %s keeps its garbage: %s", node, cause))
 	}
 	delete(c.sessions, node)
+	delete(c.garbage, node)
 	c.passes.excludeNode(node)
 }
 

@@ -66,6 +66,8 @@ type sweepResponse struct {
 	// MayKeepGarbage means that the sweep could not judge an old block: a handoff has dropped it,
 	// the node is no holder of its partition, or a recovery has raised its stamp.
 	MayKeepGarbage bool `cbor:",omitempty"`
+	// Garbage summarizes the copies that the sweep has selected for deletion.
+	Garbage map[id.Partition]blockstore.Summary `cbor:",omitempty"`
 }
 
 type markRequest struct {

@@ -50,6 +50,7 @@ func (p *participant) sweepStore(ctx context.Context, s *session) (response swee
 		hasMarks[partition] = true
 	}
 	census := &response.Census
+	response.Garbage = map[id.Partition]blockstore.Summary{}
 	err = s.marks.readAll(func(marks *markCursor) (err error) {
 		response.Range = new(s.marks.hashRange)
 		census.Deleted, err = p.config.Store.Sweep(ctx, *response.Range, below, func(entry blockstore.Entry) (bool, error) {
@@ -63,6 +64,7 @@ func (p *participant) sweepStore(ctx context.Context, s *session) (response swee
 				census.Recent.AddEntry(entry)
 				response.MayKeepGarbage = response.MayKeepGarbage || entry.Stamp < below || entry.Stamp == recovery.MinimumStamp
 			default:
+				addGarbage(response.Garbage, table.GetPartition(entry.Hash), blockstore.SummarizeEntry(entry))
 				return false, err
 			}
 			return true, err
@@ -81,6 +83,11 @@ func (p *participant) sweepStore(ctx context.Context, s *session) (response swee
 	}
 	p.metrics.lastSweepTime.SetToCurrentTime()
 	return response, nil
+}
+
+func addGarbage(garbage map[id.Partition]blockstore.Summary, partition id.Partition, added blockstore.Summary) {
+	added.Add(garbage[partition])
+	garbage[partition] = added
 }
 
 // closeSessionAfterCycle ends s even if the coordinator cannot reach this node. Scrubs wait for a session that has swept.

@@ -43,19 +43,22 @@ type catchUpResponse struct {
 }
 
 // catchUp copies what source has changed last in a partition where it has sourceCount blocks and this node ownCount.
-// If isComplete, this node has everything that source had, and err is the result of the pull.
-func (s *Service) catchUp(ctx context.Context, current task, source id.Node, ownCount, sourceCount uint64) (isComplete bool, err error) {
+// If isComplete, this node has everything that source had except for one of garbage, and err is the result of the pull.
+func (s *Service) catchUp(ctx context.Context, current task, source id.Node, ownCount, sourceCount uint64, garbage []blockstore.Summary) (isComplete bool, err error) {
 	var outcome pullOutcome
 	maxWindowSize := min(sourceCount/entriesPerChange, maxListedEntries)
 	commonCount := min(ownCount, sourceCount)
 	for size := uint64(minWindowSize); size+max(ownCount, sourceCount)-commonCount <= maxWindowSize; size *= windowFactor {
-		isEqual, hasMore, err := s.pullWindow(ctx, current, source, int(size+ownCount-commonCount), int(size+sourceCount-commonCount), &outcome)
+		others, hasMore, err := s.pullWindow(ctx, current, source, int(size+ownCount-commonCount), int(size+sourceCount-commonCount), &outcome)
 		switch {
 		case errors.Is(err, transport.ErrUnknownMethod): // The source runs release 0.2.0.
 			return false, nil
 		case err != nil:
 			return true, err
-		case isEqual:
+		case others.own == others.source || exceedsByGarbage(others.own, others.source, garbage):
+			return true, outcome.err
+		case exceedsByGarbage(others.source, others.own, garbage):
+			*current.hasSkippedGarbage = true
 			return true, outcome.err
 		case !hasMore:
 			return false, nil
@@ -65,38 +68,41 @@ func (s *Service) catchUp(ctx context.Context, current task, source id.Node, own
 	return false, nil
 }
 
+// remainders summarizes the blocks outside the windows.
+type remainders struct{ own, source blockstore.Summary }
+
 // pullWindow copies the entries of source's window that this node's window lacks. Even if a window is outdated,
 // equal summaries of the other blocks prove that the nodes differ by exactly what the windows differ by.
-func (s *Service) pullWindow(ctx context.Context, current task, source id.Node, ownSize, sourceSize int, outcome *pullOutcome) (isEqual, hasMore bool, err error) {
+func (s *Service) pullWindow(ctx context.Context, current task, source id.Node, ownSize, sourceSize int, outcome *pullOutcome) (others remainders, hasMore bool, err error) {
 	if err := s.throttle.waitForBytes(ctx, s.selectFlow(current), uint64(ownSize+sourceSize)*entriesPerChange*scannedEntryCost); err != nil {
-		return false, false, err
+		return others, false, err
 	}
 	request := catchUpRequest{Range: current.view.getRange(current.partition), WindowSize: sourceSize}
 	if request.Version, err = s.getTaskVersion(ctx); err != nil {
-		return false, false, err
+		return others, false, err
 	}
 	own, err := s.config.Store.ReadWindow(request.Range, ownSize, nil)
 	if err != nil {
-		return false, false, err
+		return others, false, err
 	}
 	request.Hashes = slices.Collect(maps.Keys(own.Entries))
 	response, err := callPeer[catchUpResponse](ctx, s, source, catchUpMethod, request)
 	if err != nil {
-		return false, false, err
+		return others, false, err
 	}
 	excluded := request.Hashes
 	for _, entry := range response.Entries {
 		excluded = append(excluded, entry.Hash)
 	}
 	if own, err = s.config.Store.ReadWindow(request.Range, ownSize, excluded); err != nil { // It includes the puts during the call.
-		return false, false, err
+		return others, false, err
 	}
 	lacking := slices.DeleteFunc(response.Entries, func(entry stampedHash) bool {
 		stored := own.Entries[entry.Hash]
 		return stored.StoredSize != 0 && stored.Stamp >= entry.Stamp
 	})
 	err = outcome.add(s.pullEntries(ctx, current, source, request.Version, response.sourceState, lacking))
-	return own.Others == response.Others, own.HasMore || response.HasMore, err
+	return remainders{own.Others, response.Others}, own.HasMore || response.HasMore, err
 }
 
 func (s *Service) handleCatchUp(ctx context.Context, from id.Node, request catchUpRequest) (response catchUpResponse, err error) {

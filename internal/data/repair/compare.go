@@ -38,10 +38,16 @@ func (s *Service) pullPartition(ctx context.Context, current task) error {
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
 	var failure error
 	var outcome pullOutcome
+	current.hasSkippedGarbage = new(bool)
 	for _, source := range slices.Concat(current.holders[placement.OwnerCount:], owners) {
 		if source.isUp && source.name != s.self {
 			failure = cmp.Or(failure, outcome.add(s.pullRange(ctx, current, source.name, current.view.getRange(current.partition), 1)))
 		}
+	}
+	if *current.hasSkippedGarbage {
+		s.garbage.unequalPartitions.Store(current.partition, true)
+	} else if failure == nil {
+		s.garbage.unequalPartitions.Delete(current.partition)
 	}
 	return cmp.Or(failure, outcome.err)
 }
@@ -80,6 +86,18 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 	if err != nil {
 		return err
 	}
+	isPartition := partCount == 1 && hashes == current.view.getRange(current.partition)
+	if isPartition && len(response.Entries)+len(response.Unlisted) > 0 && findHolder(current.holders, source).role == roleOwner {
+		// Garbage is old, so the difference of the counts says nothing about the newest changes.
+		if garbage := s.garbage.listSummaries(ctx, current.partition); len(garbage) > 0 {
+			if isComplete, err := s.catchUp(ctx, current, source, summaries[0].Count, summaries[0].Count, garbage); isComplete {
+				return err
+			}
+			if summaries, err = s.summarizeParts(hashes, partCount); err != nil { // The attempt may have copied blocks.
+				return err
+			}
+		}
+	}
 	if response.Entries, err = s.removeStoredEntries(response.Entries, hashes, sumCounts(summaries)); err != nil {
 		return err
 	}
@@ -90,7 +108,7 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 	for _, part := range response.Unlisted {
 		isComplete := false
 		if part.Range == current.view.getRange(current.partition) {
-			isComplete, err = s.catchUp(ctx, current, source, summaries[0].Count, part.BlockCount)
+			isComplete, err = s.catchUp(ctx, current, source, summaries[0].Count, part.BlockCount, nil)
 		}
 		if !isComplete {
 			err = s.pullPart(ctx, current, source, part)

@@ -75,10 +75,10 @@ func (s *Service) resolveIfRepaired(ctx context.Context) error {
 		return nil
 	}
 	if status.isRepaired && len(losses.nodes) >= placement.OwnerCount && len(losses.certain) < placement.OwnerCount {
-		return s.checkSuspectedLosses(ctx, losses, listPartitionsAtRisk(status.table, losses.nodes, losses.certain))
+		return s.checkSuspectedLosses(ctx, losses, status)
 	}
 	if !status.isRepaired || len(losses.nodes) >= placement.OwnerCount {
-		report, err := s.checkPartitions(ctx, nil, walkOptions{PullsData: true, TrustsRepair: true})
+		report, err := s.checkPartitions(ctx, nil, walkOptions{PullsData: true, TrustsRepair: true, UnequalPartitions: status.unequalPartitions})
 		// A walk ends at a lost index page, so a holder that is down may have the last copy of a block that it did not reach.
 		keepsDownHolders := !status.isRepaired && len(report.Problems) > 0
 		if keepsDownHolders || report.UnavailableBlockCount > 0 {

@@ -127,7 +127,11 @@ func (c *rootChecker) checkBatch(ctx context.Context) {
 func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash, holderCount int) (map[block.Hash]int, error) {
 	current, hashesByHolder := c.backlog.getView(), map[id.Node][]block.Hash{}
 	for _, hash := range hashes {
-		holders := current.table.GetHolders(current.table.GetPartition(hash))
+		partition := current.table.GetPartition(hash)
+		if _, isUnequal := slices.BinarySearch(c.options.UnequalPartitions, partition); isUnequal && holderCount < placement.OwnerCount {
+			continue
+		}
+		holders := current.table.GetHolders(partition)
 		for _, index := range holders[:min(len(holders), holderCount)] {
 			if node := current.nodes[index]; node.isUp && !c.isUnreachable(node) {
 				hashesByHolder[node.name] = append(hashesByHolder[node.name], hash)

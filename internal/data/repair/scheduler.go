@@ -41,6 +41,8 @@ type task struct {
 	mayDelegate bool
 	// awaitsSpace means that a recent task has ended for lack of space, and that no event has followed.
 	awaitsSpace bool
+	// hasSkippedGarbage is shared by the steps of a pull, which set it if a source has unswept garbage that this node lacks.
+	hasSkippedGarbage *bool
 }
 
 // mayHaveSingleCopy reports whether the partition is degraded with two owners or former holders down.

@@ -81,7 +81,7 @@ type clusterScrub struct {
 	baseline *baseline
 	// needsAllOwners means that baseline.isOnAllOwners must still hold after the walks.
 	needsAllOwners bool
-	walkSlot scheduling.StaggerSlot
+	walkSlot       scheduling.StaggerSlot
 	// timedOutVolumes has each id.Volume whose source has timed out, so that its other roots do not wait again.
 	timedOutVolumes sync.Map
 
@@ -114,6 +114,7 @@ func (s *Service) ScrubCluster(ctx context.Context) (ScrubReport, error) {
 	if scrub.options.TrustsRepair { // The owners were equal, and no event has degraded a partition since.
 		status := s.GetClusterStatus(ctx)
 		scrub.options.TrustsRepair = status.isRepaired && status.TableVersion == table.Version
+		scrub.options.UnequalPartitions = status.unequalPartitions
 	}
 	return s.finishScrub(ctx, scrub)
 }

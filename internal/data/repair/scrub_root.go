@@ -49,6 +49,8 @@ type walkOptions struct {
 	Partitions placement.SortedSet[id.Partition] `cbor:",omitempty"`
 	// TrustsRepair makes one owner's copy count as three.
 	TrustsRepair bool `cbor:",omitempty"`
+	// UnequalPartitions are exempt from TrustsRepair, because an owner's unswept garbage can be the last copy of a block that was put again.
+	UnequalPartitions placement.SortedSet[id.Partition] `cbor:",omitempty"`
 	// isStandby means that the root was complete in this cluster, so that its source only replaces lost blocks.
 	isStandby bool
 }

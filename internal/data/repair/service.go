@@ -114,6 +114,7 @@ type Service struct {
 	extraCopySlots *semaphore.Weighted
 	damage         atomic.Pointer[damageRecord]
 	diskLosses     *diskLosses
+	garbage        unsweptGarbage
 	// These times belong to resolveDiskLosses.
 	nextPartialWalk, nextRepeatedWalk, nextEarlyCheck time.Time
 	// isVerifyingStore is set during the scrub of an outdated store.
@@ -161,6 +162,7 @@ func NewService(config Config) *Service {
 	s.registerMetrics()
 	config.Client.SetUnlistedSource(s.listUnlistedNodes)
 	config.Server.ObserveSparePuts(s.backlog.addSparePuts)
+	s.garbage.isLoaded = make(chan struct{})
 	transport.HandleTyped(config.Endpoint, compareMethod, s.handleCompare)
 	transport.HandleTyped(config.Endpoint, catchUpMethod, s.handleCatchUp)
 	transport.HandleTyped(config.Endpoint, finishBacklogMethod, s.handleFinishBacklog)
@@ -184,7 +186,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
 		s.diskLosses.watchRecords, s.resolveDiskLosses, s.maintainSerial, s.maintainBaseline,
-		s.watchRecount, s.driveRecount, s.notifySuccessors, s.queryStaleClients,
+		s.watchRecount, s.driveRecount, s.notifySuccessors, s.queryStaleClients, s.watchMissedSweeps,
 	}
 	if s.config.IsClientOnly {
 		tasks = []func(context.Context) error{s.runTasks, s.watchDamage, s.diskLosses.watchRecords, s.watchRecount, s.notifySuccessors}

@@ -59,6 +59,8 @@ type ClusterStatus struct {
 	missingContentBytes uint64
 	// spaceFailures has the failure of each node whose repair lacks space.
 	spaceFailures []string
+	// unequalPartitions is the union of nodeReport.UnequalPartitions.
+	unequalPartitions placement.SortedSet[id.Partition]
 	// diskLosses is the union of nodeReport.DiskLosses.
 	diskLosses []id.Node
 	// hasRecountOnAllNodes means that isRepaired covers the work of the recount.
@@ -88,6 +90,8 @@ type nodeReport struct {
 	// IsUnverified means that bad copies may have returned with an older disk, or could do so unnoticed.
 	// It is read before Progress, which then has the findings of the verification.
 	IsUnverified bool `cbor:",omitempty"`
+	// UnequalPartitions are those in which another owner has unswept garbage that the node lacks. It is read after Progress.
+	UnequalPartitions placement.SortedSet[id.Partition] `cbor:",omitempty"`
 }
 
 // GetClusterStatus asks every node of the table. It does not need the catalog, and
@@ -163,6 +167,7 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 		CertainLosses:    s.ListCertainLosses(),
 		IsIntactAndEmpty: s.backlog.isStoreEmpty && s.diskLosses.hadCurrentSerial.Load() && s.config.Store.CountLosses() == 0,
 	}
+	report.UnequalPartitions = s.garbage.listUnequalPartitions()
 	// A previous owner of an older release can leave without passing its loss on.
 	report.Progress.Degraded = append(report.Progress.Degraded, s.backlog.listDependentPartitions(report.DiskLosses)...)
 	slices.Sort(report.Progress.Degraded)
@@ -207,6 +212,7 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		status.hasUnreadableDisk = status.hasUnreadableDisk || report.HasUnreadableDisk
 		damage.LostBlockCount = max(damage.LostBlockCount, report.Damage.LostBlockCount)
 		damage.Unknown = cmp.Or(damage.Unknown, report.Damage.Unknown)
+		status.unequalPartitions = append(status.unequalPartitions, report.UnequalPartitions...)
 		for _, name := range report.DiskLosses {
 			hasLostDisk[name] = true
 		}
@@ -221,6 +227,8 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 			copyBytes[partition] += size
 		}
 	}
+	slices.Sort(status.unequalPartitions)
+	status.unequalPartitions = slices.Compact(status.unequalPartitions)
 	hasUnrepairedPartition := len(degraded) > 0
 	status.isRepairedExceptAbsent = outdatedCount == 0 && len(status.Problems) == len(status.absenceProblems)
 	for partition := range id.Partition(current.table.GetPartitionCount()) {

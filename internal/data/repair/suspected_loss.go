@@ -85,12 +85,13 @@ func (s *Service) checkPartitions(ctx context.Context, partitions []id.Partition
 	return report, err
 }
 
-// checkSuspectedLosses checks partitions of a repaired pool, and resolves losses unless a node keeps the walk from ending.
-func (s *Service) checkSuspectedLosses(ctx context.Context, losses lossSet, partitions []id.Partition) error {
+// checkSuspectedLosses checks the partitions at risk in a repaired pool, and resolves losses unless a node keeps the walk from ending.
+func (s *Service) checkSuspectedLosses(ctx context.Context, losses lossSet, status ClusterStatus) error {
+	partitions := listPartitionsAtRisk(status.table, losses.nodes, losses.certain)
 	if len(partitions) == 0 {
 		return s.diskLosses.clearSet(ctx, losses)
 	}
-	report, err := s.checkPartitions(ctx, partitions, walkOptions{SourceTimeout: firstSourceTimeout, TrustsRepair: true})
+	report, err := s.checkPartitions(ctx, partitions, walkOptions{SourceTimeout: firstSourceTimeout, TrustsRepair: true, UnequalPartitions: status.unequalPartitions})
 	isSourceAway := report.isSourceUnavailable() && len(s.ListAwaitedNodes()) == 0 && s.GetClusterStatus(ctx).isRepaired
 	// A hydration does not pull a block twice, so the later walk must pull the remote ones.
 	if isSourceAway || err == nil && report.RemoteBlockCount > 0 {

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/data/gc"
 	"github.com/varve-storage/varve/internal/service/api"
+	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
 // backupWarningAge exceeds the age of the oldest backup under a weekly schedule.
@@ -21,7 +23,10 @@ func (p *process) openCollector() (err error) {
 		FS: p.environment.FS, SpoolDirectory: p.getDataPath("gc-marks"), Interval: p.options.GCInterval,
 		WaitForCopies:      func(ctx context.Context) error { return p.repair.Load().WaitForCopies(ctx) },
 		HasUncheckedLosses: func() bool { return p.repair.Load().HasUncheckedLosses() },
-		GetLevel:           p.spaceAccount.GetLevel, Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
+		RecordSweeps: func(ctx context.Context, generation id.Generation, deleted map[id.Node]map[id.Partition]blockstore.Summary) error {
+			return p.repair.Load().RecordSweeps(ctx, generation, deleted)
+		},
+		GetLevel: p.spaceAccount.GetLevel, Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
 	})
 	return err
 }

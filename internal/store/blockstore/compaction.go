@@ -159,7 +159,7 @@ func (c *compactor) relocateRecords(scanned []scannedRecord) error {
 		for i, r := range scanned {
 			if entry := current[i]; entry.location == r.location && r.isPayloadIntact() {
 				r.stamp = entry.Stamp
-				records, changes = append(records, r.record), append(changes, indexChange{entry, entry})
+				records, changes = append(records, r.record), append(changes, indexChange{before: entry, after: entry})
 			}
 		}
 		c.metrics.relocatedBlocks.Add(float64(len(records)))

@@ -69,7 +69,7 @@ func (s *scrubber) relocatePages(hashes []block.Hash) error {
 		var changes []indexChange
 		_ = s.reader.visitPayloads(current, func(index int, payload block.Encoded) error { // It returns only errors of this function.
 			if entry := current[index]; payload != nil && verifyPayload(entry.Hash, payload) == nil {
-				records, changes = append(records, newRecord(entry.Hash, entry.Stamp, slices.Clone(payload))), append(changes, indexChange{entry, entry})
+				records, changes = append(records, newRecord(entry.Hash, entry.Stamp, slices.Clone(payload))), append(changes, indexChange{before: entry, after: entry})
 			}
 			return nil
 		})

@@ -20,7 +20,7 @@ func (s *Store) DropIfStampAtMost(entries []Entry) (dropped Totals, err error) {
 	defer e.release()
 	defer notify.Send(e.compactor.deletionSignal)
 	for batch := range slices.Chunk(entries, maxBatchCount) {
-		totals, err := e.updater.dropBatch(batch)
+		totals, err := e.updater.dropBatch(batch, e.index.deleteEntries)
 		if err != nil {
 			return dropped, err
 		}
@@ -46,7 +46,7 @@ func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generat
 					candidates = append(candidates, Entry{Hash: entry.Hash, Stamp: below - 1})
 				}
 			}
-			totals, err := e.updater.dropBatch(candidates)
+			totals, err := e.updater.dropBatch(candidates, e.index.sweepEntries)
 			swept.Add(totals)
 			return err
 		})
@@ -54,7 +54,7 @@ func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generat
 	return swept, err
 }
 
-func (u *entryUpdater) dropBatch(limits []Entry) (dropped Totals, err error) {
+func (u *entryUpdater) dropBatch(limits []Entry, deleteEntries func([]indexEntry) Totals) (dropped Totals, err error) {
 	if len(limits) == 0 {
 		return dropped, nil
 	}
@@ -67,7 +67,7 @@ func (u *entryUpdater) dropBatch(limits []Entry) (dropped Totals, err error) {
 			}
 		}
 		slices.SortFunc(selected, compareEntryHashes)
-		dropped = u.index.deleteEntries(slices.Compact(selected))
+		dropped = deleteEntries(slices.Compact(selected))
 		return nil
 	})
 	return dropped, err

@@ -64,6 +64,8 @@ func (e *indexEntry) getRecordEnd() uint32 {
 // indexChange replaces one entry. Either side may be absent.
 type indexChange struct {
 	before, after indexEntry
+	// isSwept marks a deletion that is no recent change. It is set in all changes of a batch, in hash order, or in none.
+	isSwept bool
 }
 
 func (c *indexChange) encode() hashindex.Change {
@@ -163,10 +165,13 @@ func (x *blockIndex) applyChanges(changes []indexChange) {
 			if !x.packs.isPresent(before) || before.Stamp != after.Stamp {
 				x.recordChange(after.Entry)
 			}
-		} else if x.packs.isPresent(before) {
+		} else if x.packs.isPresent(before) && !changes[i].isSwept {
 			x.recordChange(Entry{Hash: before.Hash})
 		}
 		encoded[i] = changes[i].encode()
+	}
+	if len(changes) > 0 && changes[0].isSwept {
+		x.recent.removeHashes(changes)
 	}
 	if x.table.Apply(encoded); x.isCheckpointDue() {
 		notify.Send(x.checkpointSignal)
@@ -174,10 +179,19 @@ func (x *blockIndex) applyChanges(changes []indexChange) {
 }
 
 // deleteEntries removes distinct existing entries. The caller holds the hash locks.
-func (x *blockIndex) deleteEntries(entries []indexEntry) (deleted Totals) {
+func (x *blockIndex) deleteEntries(entries []indexEntry) Totals {
+	return x.applyDeletions(entries, false)
+}
+
+// sweepEntries is deleteEntries for garbage in hash order, whose deletions would displace all other recent changes.
+func (x *blockIndex) sweepEntries(entries []indexEntry) Totals {
+	return x.applyDeletions(entries, true)
+}
+
+func (x *blockIndex) applyDeletions(entries []indexEntry, isSwept bool) (deleted Totals) {
 	changes := make([]indexChange, len(entries))
 	for i, entry := range entries {
-		changes[i].before = entry
+		changes[i] = indexChange{before: entry, isSwept: isSwept}
 		deleted.AddEntry(entry.Entry)
 	}
 	x.applyChanges(changes)

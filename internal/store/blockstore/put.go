@@ -134,11 +134,11 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 		case states[i] == copyIntact:
 			after := before
 			after.Stamp = stamp
-			records, changes = append(records, newRecord(item.Hash, stamp, nil)), append(changes, indexChange{before, after})
+			records, changes = append(records, newRecord(item.Hash, stamp, nil)), append(changes, indexChange{before: before, after: after})
 		case item.payload != nil:
 			item.Stamp = stamp
 			records = append(records, newRecord(item.Hash, stamp, item.payload))
-			changes = append(changes, indexChange{before, indexEntry{Entry: item.Entry}})
+			changes = append(changes, indexChange{before: before, after: indexEntry{Entry: item.Entry}})
 			storedCount++
 		default:
 			missing = append(missing, item.Hash)

@@ -16,8 +16,8 @@ const (
 	recentSlackDivisor = 4
 )
 
-// recentChanges has, for each group of the summaries, the results of the last puts, stamp raises and deletions, oldest first.
-// The result of a deletion has only its hash. It is a hint: only equal summaries prove that nothing else differs.
+// recentChanges has, for each group of the summaries, the results of the last puts, stamp raises and drops, oldest first.
+// The result of a drop has only its hash. It is a hint: only equal summaries prove that nothing else differs.
 type recentChanges [groupCount][]Entry
 
 // recordChange requires stateMutex.
@@ -29,6 +29,19 @@ func (x *blockIndex) recordChange(result Entry) {
 		group = append(make([]Entry, 0, keptCount+keptCount/recentSlackDivisor), group[max(len(group)-keptCount, 0):]...)
 	}
 	x.recent[index] = append(group, result)
+}
+
+// removeHashes forgets all changes of the hashes of deletions, which are in hash order.
+func (r *recentChanges) removeHashes(deletions []indexChange) {
+	span := HashRange{GetPrefix(deletions[0].before.Hash), GetPrefix(deletions[len(deletions)-1].before.Hash)}
+	for index := span.First >> groupShift; index <= span.Last>>groupShift; index++ {
+		r[index] = slices.DeleteFunc(r[index], func(change Entry) (isDeleted bool) {
+			if span.contains(change.Hash) {
+				_, isDeleted = slices.BinarySearchFunc(deletions, change.Hash, func(c indexChange, hash block.Hash) int { return c.before.Hash.Compare(hash) })
+			}
+			return isDeleted
+		})
+	}
 }
 
 func (r HashRange) contains(hash block.Hash) bool {

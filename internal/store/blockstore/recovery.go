@@ -323,7 +323,7 @@ func (r *recovery) replayRecords(records []scannedRecord) error {
 		r.disks.label.Load().merge(fileHeader{highestStamp: scanned.stamp})
 		if after.Stamp = max(before.Stamp, scanned.stamp, r.index.minimumStamp); after.exists() && after != before {
 			latest[scanned.hash] = after
-			changes = append(changes, indexChange{before, after})
+			changes = append(changes, indexChange{before: before, after: after})
 		}
 	}
 	r.index.applyChanges(changes)
