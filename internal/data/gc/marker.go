@@ -42,6 +42,9 @@ type marker struct {
 	isLive     bool
 	batch      []mark
 	batchCount int
+	sorter     markSorter
+	// encoders is indexed by placement.NodeIndex. Their memory is reused.
+	encoders []markEncoder
 
 	failedHoldersMutex sync.Mutex
 	failedHolders      map[id.Node]string
@@ -78,6 +81,7 @@ func (p *participant) markRoots(ctx context.Context, s *session, request markReq
 	m := &marker{participant: p, ctx: ctx, getOptions: options, table: s.table, sessions: maps.Clone(request.Sessions), failedHolders: map[id.Node]string{}}
 	m.isPaced = !s.isUrgent && !p.config.Store.GetSpace().NearlyFull
 	m.batchCount = max(minBatchCount, len(s.table.GetNodes())*batchCountPerNode)
+	m.encoders = make([]markEncoder, len(s.table.GetNodes()))
 	if err = m.walkRoots(request.Roots); err == nil {
 		m.sendBatch()
 	}
@@ -120,6 +124,7 @@ func (m *marker) newWalker(imports []id.Move) *timeindex.Walker {
 func (m *marker) addMark(hash block.Hash) {
 	next := newMark(hash, m.isLive)
 	next.yieldSometimes()
+	m.batch = growMarks(m.batch, m.batchCount)
 	if m.batch = append(m.batch, next); len(m.batch) == m.batchCount {
 		m.sendBatch()
 	}
@@ -136,9 +141,11 @@ func (m *marker) sendBatch() {
 	if m.ctx.Err() != nil {
 		return
 	}
-	nodes := m.table.GetNodes()
-	encoders := make([]markEncoder, len(nodes))
-	for _, next := range sortMarks(batch) {
+	nodes, encoders := m.table.GetNodes(), m.encoders
+	for i := range encoders {
+		encoders[i] = markEncoder{encoded: encoders[i].encoded[:0]}
+	}
+	for _, next := range m.sorter.sortMarks(batch) {
 		for _, holder := range m.table.GetHolders(m.table.GetPrefixPartition(uint64(next))) {
 			encoders[holder].addMark(next)
 		}

@@ -35,10 +35,22 @@ func (m mark) yieldSometimes() {
 
 func isSameBlock(a, b mark) bool { return a>>1 == b>>1 }
 
+// growMarks makes room for one more of at most maxCount marks, in fewer steps than append would.
+func growMarks(marks []mark, maxCount int) []mark {
+	const growthFactor = 8
+	if len(marks) < cap(marks) {
+		return marks
+	}
+	return slices.Grow(marks, max(min(growthFactor*len(marks), maxCount)-len(marks), 1))
+}
+
+// markSorter reuses its memory, because each collection of Go's heap delays commits.
+type markSorter struct{ scratch []mark }
+
 // sortMarks sorts in place and keeps one mark per block, the live one if there is one.
-func sortMarks(marks []mark) []mark {
+func (s *markSorter) sortMarks(marks []mark) []mark {
 	if len(marks) >= minRadixSortCount {
-		sortByTopBits(marks)
+		s.sortByTopBits(marks)
 	} else {
 		slices.Sort(marks)
 	}
@@ -55,8 +67,9 @@ const (
 )
 
 // sortByTopBits is a radix sort of the top 32 bits, in which few hashes agree, and a comparison sort of those that do.
-func sortByTopBits(marks []mark) {
-	source, target := marks, make([]mark, len(marks))
+func (s *markSorter) sortByTopBits(marks []mark) {
+	s.scratch = slices.Grow(s.scratch[:0], len(marks))
+	source, target := marks, s.scratch[:len(marks)]
 	for shift := radixSortedShift; shift < 64; shift += radixBits {
 		var offsets [1 << radixBits]int
 		for chunk := range slices.Chunk(source, sortedMarksPerYield) {

@@ -33,6 +33,7 @@ type spool struct {
 	// hashRange has the hashes whose marks are complete. Its first prefix is even, and its last one odd.
 	hashRange blockstore.HashRange
 	buffer    []mark
+	sorter    markSorter
 	// runs is ordered by descending level.
 	runs      []spoolRun
 	fileCount int
@@ -54,7 +55,7 @@ func (s *spool) addEncoded(encoded []byte) error {
 		if prefix := uint64(cursor.head); prefix < s.hashRange.First || prefix > s.hashRange.Last {
 			continue
 		}
-		if s.buffer = append(s.buffer, cursor.head); len(s.buffer) < s.bufferCount {
+		if s.buffer = append(growMarks(s.buffer, s.bufferCount), cursor.head); len(s.buffer) < s.bufferCount {
 			continue
 		}
 		if s.failure = s.spillBuffer(); s.failure != nil && s.mayNarrow {
@@ -76,7 +77,7 @@ func (s *spool) narrowRange() {
 
 // spillBuffer writes the buffer as a run, together with the runs of each level that it fills. After an error, the buffer and the runs still have every mark.
 func (s *spool) spillBuffer() error {
-	if s.buffer = sortMarks(s.buffer); len(s.buffer) < s.bufferCount/2 {
+	if s.buffer = s.sorter.sortMarks(s.buffer); len(s.buffer) < s.bufferCount/2 {
 		return nil
 	}
 	level, keptCount := 0, len(s.runs)
@@ -128,7 +129,7 @@ func (s *spool) readAll(use func(*markCursor) error) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	s.buffer = sortMarks(s.buffer)
+	s.buffer = s.sorter.sortMarks(s.buffer)
 	return s.readMerged(s.runs, use)
 }
 
@@ -150,7 +151,7 @@ func (s *spool) close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasFiles := s.fileCount > 0
-	if s.failure, s.buffer, s.runs = errSpoolClosed, nil, nil; !hasFiles {
+	if s.failure, s.buffer, s.sorter, s.runs = errSpoolClosed, nil, (markSorter{}), nil; !hasFiles {
 		return nil
 	}
 	return s.fs.RemoveAll(s.directory)

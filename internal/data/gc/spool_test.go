@@ -15,6 +15,8 @@ import (
 	"pgregory.net/rapid"
 )
 
+func sortMarks(marks []mark) []mark { return new(markSorter).sortMarks(marks) }
+
 func encodeMarks(marks []mark) []byte {
 	var encoder markEncoder
 	for _, next := range sortMarks(slices.Clone(marks)) {
@@ -146,7 +148,7 @@ func TestRadixSortEqualsComparisonSort(t *testing.T) {
 			marks[i] = mark(random.Uint64()) & mask
 		}
 		expected := slices.Sorted(slices.Values(marks))
-		sortByTopBits(marks)
+		new(markSorter).sortByTopBits(marks)
 		require.Equal(t, expected, marks)
 	}
 }

@@ -117,8 +117,13 @@ func overlayExtents(lower, upper []extent) []extent {
 	return combineExtents(nil, lower, upper, modeOverlay)
 }
 
-// subtractExtents returns the parts of a to which b does not give the same hash.
-func subtractExtents(a, b []extent) []extent { return combineExtents(nil, a, b, modeSubtract) }
+// subtractExtents returns the parts of a to which b does not give the same hash. The result may alias a.
+func subtractExtents(a, b []extent) []extent {
+	if len(a) == 0 || len(b) == 0 {
+		return a
+	}
+	return combineExtents(nil, a, b, modeSubtract)
+}
 
 // findDifferences returns extents that cover exactly the blocks in which a and b differ.
 func findDifferences(a, b []extent) []extent {
