@@ -23,10 +23,7 @@ const (
 	// The marks of a batch are sorted and sent together. Its size grows with the cluster, so that a message keeps about
 	// 5,000 marks and a node's messages depend only on its own share. One holder's part fits in a message.
 	minBatchCount, batchCountPerNode = 1 << 18, 1 << 10
-	// marksPerQuantum charges 1 µs of a scheduling.Task per mark, which is what the walk and the five holders need together.
-	// Holders do not wait for their own schedulers, because the slowest one would delay every worker.
-	marksPerQuantum  = scheduling.QuantumBytes / 128
-	maxParallelSends = 16
+	maxParallelSends                 = 16
 )
 
 // marker walks one shard and sends each mark to the holders of its partition.
@@ -39,6 +36,7 @@ type marker struct {
 
 	// isPaced is false if the pool is about to fill, which can also begin during the mark.
 	isPaced    bool
+	task       *scheduling.Task
 	isLive     bool
 	batch      []mark
 	batchCount int
@@ -81,6 +79,7 @@ func (p *participant) markRoots(ctx context.Context, s *session, request markReq
 	m := &marker{participant: p, ctx: ctx, getOptions: options, table: s.table, sessions: maps.Clone(request.Sessions), failedHolders: map[id.Node]string{}}
 	m.isPaced = !s.isUrgent && !p.config.Store.GetSpace().NearlyFull
 	m.batchCount = max(minBatchCount, len(s.table.GetNodes())*batchCountPerNode)
+	m.task = p.markFlow.StartTask(ctx)
 	m.encoders = make([]markEncoder, len(s.table.GetNodes()))
 	if err = m.walkRoots(request.Roots); err == nil {
 		m.sendBatch()
@@ -123,14 +122,19 @@ func (m *marker) newWalker(imports []id.Move) *timeindex.Walker {
 
 func (m *marker) addMark(hash block.Hash) {
 	next := newMark(hash, m.isLive)
-	next.yieldSometimes()
+	next.yieldSometimes(m.yield)
 	m.batch = growMarks(m.batch, m.batchCount)
 	if m.batch = append(m.batch, next); len(m.batch) == m.batchCount {
 		m.sendBatch()
 	}
-	if len(m.batch)%marksPerQuantum == 0 && m.isPaced {
-		_ = m.markFlow.Acquire(m.ctx, scheduling.QuantumBytes) // handleMark checks the context.
+}
+
+func (m *marker) yield() {
+	if !m.isPaced {
+		scheduling.YieldCore()
+		return
 	}
+	_ = m.task.Yield() // markRoots checks the context.
 }
 
 // sendBatch returns when each holder has acknowledged its marks or is in failedHolders, or when ctx has ended.
@@ -145,7 +149,8 @@ func (m *marker) sendBatch() {
 	for i := range encoders {
 		encoders[i] = markEncoder{encoded: encoders[i].encoded[:0]}
 	}
-	for _, next := range m.sorter.sortMarks(batch) {
+	for _, next := range m.sorter.sortMarks(batch, m.yield) {
+		next.yieldSometimes(m.yield)
 		for _, holder := range m.table.GetHolders(m.table.GetPrefixPartition(uint64(next))) {
 			encoders[holder].addMark(next)
 		}

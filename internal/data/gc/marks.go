@@ -8,7 +8,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/store/blockstore"
-	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // mark is the top 63 bits of a hash, followed by a bit that is clear for live
@@ -26,10 +25,10 @@ func newMark(hash block.Hash, isLive bool) mark {
 
 func (m mark) isLive() bool { return m&1 == 0 }
 
-// yieldSometimes yields the core at one in marksPerYield marks, which are uniformly distributed.
-func (m mark) yieldSometimes() {
+// yieldSometimes calls yield at one in marksPerYield marks, which are uniformly distributed.
+func (m mark) yieldSometimes(yield func()) {
 	if m>>1%marksPerYield == 0 {
-		scheduling.YieldCore()
+		yield()
 	}
 }
 
@@ -48,9 +47,9 @@ func growMarks(marks []mark, maxCount int) []mark {
 type markSorter struct{ scratch []mark }
 
 // sortMarks sorts in place and keeps one mark per block, the live one if there is one.
-func (s *markSorter) sortMarks(marks []mark) []mark {
+func (s *markSorter) sortMarks(marks []mark, yield func()) []mark {
 	if len(marks) >= minRadixSortCount {
-		s.sortByTopBits(marks)
+		s.sortByTopBits(marks, yield)
 	} else {
 		slices.Sort(marks)
 	}
@@ -60,14 +59,14 @@ func (s *markSorter) sortMarks(marks []mark) []mark {
 const (
 	minRadixSortCount = 1 << 12
 	// These many marks take about 150 µs, in one pass of the sort and in the other loops.
-	sortedMarksPerYield, marksPerYield = 1 << 15, 1 << 11
+	sortedMarksPerYield, marksPerYield = 1 << 14, 1 << 11
 	// An even number of passes ends in the input.
 	radixBits, radixPassCount = 8, 4
 	radixSortedShift          = 64 - radixBits*radixPassCount
 )
 
 // sortByTopBits is a radix sort of the top 32 bits, in which few hashes agree, and a comparison sort of those that do.
-func (s *markSorter) sortByTopBits(marks []mark) {
+func (s *markSorter) sortByTopBits(marks []mark, yield func()) {
 	s.scratch = slices.Grow(s.scratch[:0], len(marks))
 	source, target := marks, s.scratch[:len(marks)]
 	for shift := radixSortedShift; shift < 64; shift += radixBits {
@@ -76,7 +75,7 @@ func (s *markSorter) sortByTopBits(marks []mark) {
 			for _, m := range chunk {
 				offsets[uint8(m>>shift)]++
 			}
-			scheduling.YieldCore()
+			yield()
 		}
 		for digit, start := 0, 0; digit < len(offsets); digit++ {
 			offsets[digit], start = start, start+offsets[digit]
@@ -87,7 +86,7 @@ func (s *markSorter) sortByTopBits(marks []mark) {
 				target[offsets[digit]] = m
 				offsets[digit]++
 			}
-			scheduling.YieldCore()
+			yield()
 		}
 		source, target = target, source
 	}
@@ -95,7 +94,7 @@ func (s *markSorter) sortByTopBits(marks []mark) {
 		for end < len(marks) && marks[end]>>radixSortedShift == marks[start]>>radixSortedShift {
 			end++
 		}
-		if end-start > 1 {
+		if marks[start].yieldSometimes(yield); end-start > 1 {
 			slices.Sort(marks[start:end])
 		}
 	}
@@ -108,7 +107,6 @@ type markEncoder struct {
 }
 
 func (e *markEncoder) addMark(m mark) {
-	m.yieldSometimes()
 	e.encoded = binary.AppendUvarint(e.encoded, uint64(m-e.previous))
 	e.previous = m
 }

@@ -22,6 +22,9 @@ import (
 // tableTimeout keeps a node that is cut off from the catalog from delaying a cycle.
 const tableTimeout = 10 * time.Second
 
+// spoolFloor is a quarter of the time, because every worker waits for the slowest holder.
+const spoolFloor = scheduling.TaskBytesPerSecond / 4
+
 // participant answers the coordinator's and the workers' requests on one node.
 type participant struct {
 	config   *Config
@@ -73,6 +76,14 @@ func (p *participant) handleBegin(ctx context.Context, coordinator id.Node, requ
 		s.marks.hashRange, s.marks.mayNarrow = *request.Range, true
 	}
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
+	if !s.isUrgent {
+		flow := p.config.Scheduler.NewFlow(scheduling.ClassMaintenance)
+		flow.SetFloor(spoolFloor)
+		s.marks.startTask = func() func() {
+			task := flow.StartTask(s.lifetime)
+			return func() { _ = task.Yield() } // The end of the session closes the spool.
+		}
+	}
 	s.renewals = make(chan struct{}, 1)
 	coordinatorLifetime, _ := bindToNode(s.lifetime, p.config, coordinator) // It ends with the session.
 	go s.watchCoordinator(coordinatorLifetime)

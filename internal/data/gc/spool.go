@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/store/blockstore"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 const (
@@ -28,11 +29,14 @@ type spool struct {
 	bufferCount, fanIn int
 	// mayNarrow lets the spool shorten hashRange if it cannot write a run.
 	mayNarrow bool
+	// startTask returns the function that the loops of one call yield to.
+	startTask func() (yield func())
 
 	mutex sync.Mutex
 	// hashRange has the hashes whose marks are complete. Its first prefix is even, and its last one odd.
 	hashRange blockstore.HashRange
 	buffer    []mark
+	yield     func()
 	sorter    markSorter
 	// runs is ordered by descending level.
 	runs      []spoolRun
@@ -42,16 +46,19 @@ type spool struct {
 }
 
 func newSpool(fs vfs.FS, directory string) *spool {
-	return &spool{fs: fs, directory: directory, bufferCount: spoolBufferCount, fanIn: mergeFanIn, hashRange: blockstore.AllHashes}
+	return &spool{fs: fs, directory: directory, bufferCount: spoolBufferCount, fanIn: mergeFanIn, hashRange: blockstore.AllHashes,
+		startTask: func() func() { return scheduling.YieldCore },
+	}
 }
 
 // addEncoded adds the output of a markEncoder.
 func (s *spool) addEncoded(encoded []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.yield = s.startTask()
 	cursor := newMarkCursor(decodeMarks(bytes.NewReader(encoded)))
 	for ; !cursor.isDone && s.failure == nil; cursor.advance() {
-		cursor.head.yieldSometimes()
+		cursor.head.yieldSometimes(s.yield)
 		if prefix := uint64(cursor.head); prefix < s.hashRange.First || prefix > s.hashRange.Last {
 			continue
 		}
@@ -77,7 +84,7 @@ func (s *spool) narrowRange() {
 
 // spillBuffer writes the buffer as a run, together with the runs of each level that it fills. After an error, the buffer and the runs still have every mark.
 func (s *spool) spillBuffer() error {
-	if s.buffer = s.sorter.sortMarks(s.buffer); len(s.buffer) < s.bufferCount/2 {
+	if s.buffer = s.sorter.sortMarks(s.buffer, s.yield); len(s.buffer) < s.bufferCount/2 {
 		return nil
 	}
 	level, keptCount := 0, len(s.runs)
@@ -88,7 +95,7 @@ func (s *spool) spillBuffer() error {
 	output := spoolRun{path: s.fs.PathJoin(s.directory, fmt.Sprintf("%06d.marks", s.fileCount)), level: level}
 	err := s.checkSpace(s.runs[keptCount:])
 	if err == nil {
-		err = s.readMerged(s.runs[keptCount:], func(cursor *markCursor) error { return output.writeFile(s.fs, cursor) })
+		err = s.readMerged(s.runs[keptCount:], func(cursor *markCursor) error { return output.writeFile(s.fs, cursor, s.yield) })
 	}
 	if err != nil {
 		_ = s.fs.Remove(output.path) // close removes what remains.
@@ -129,7 +136,7 @@ func (s *spool) readAll(use func(*markCursor) error) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	s.buffer = s.sorter.sortMarks(s.buffer)
+	s.buffer = s.sorter.sortMarks(s.buffer, s.startTask())
 	return s.readMerged(s.runs, use)
 }
 

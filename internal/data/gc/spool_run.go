@@ -25,7 +25,7 @@ type spoolRun struct {
 	encodedSize int64
 }
 
-func (r *spoolRun) writeFile(fs vfs.FS, cursor *markCursor) error {
+func (r *spoolRun) writeFile(fs vfs.FS, cursor *markCursor, yield func()) error {
 	if err := fs.MkdirAll(fs.PathDir(r.path), 0o700); err != nil {
 		return err
 	}
@@ -39,6 +39,7 @@ func (r *spoolRun) writeFile(fs vfs.FS, cursor *markCursor) error {
 	var checksum uint32
 	for err == nil && (!cursor.isDone || len(encoder.encoded) > 0) {
 		for ; !cursor.isDone && len(encoder.encoded) < frameSize; cursor.advance() {
+			cursor.head.yieldSometimes(yield)
 			encoder.addMark(cursor.head)
 		}
 		size := min(frameSize, len(encoder.encoded))

@@ -15,7 +15,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-func sortMarks(marks []mark) []mark { return new(markSorter).sortMarks(marks) }
+func sortMarks(marks []mark) []mark { return new(markSorter).sortMarks(marks, func() {}) }
 
 func encodeMarks(marks []mark) []byte {
 	var encoder markEncoder
@@ -148,7 +148,7 @@ func TestRadixSortEqualsComparisonSort(t *testing.T) {
 			marks[i] = mark(random.Uint64()) & mask
 		}
 		expected := slices.Sorted(slices.Values(marks))
-		new(markSorter).sortByTopBits(marks)
+		new(markSorter).sortByTopBits(marks, func() {})
 		require.Equal(t, expected, marks)
 	}
 }
