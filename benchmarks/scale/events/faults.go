@@ -78,13 +78,21 @@ func (a *agedCluster) emptyDisk(ctx context.Context) error {
 	return os.RemoveAll(nodes[0].DataDirectory)
 }
 
-// missSweep collects the usual share of garbage while the last node is down.
+// missSweep collects the usual share of garbage while the last node is down. As in a real store, newer blocks follow the garbage.
 func (a *agedCluster) missSweep(ctx context.Context) error {
-	name, blockCount := fmt.Sprintf("deleted-%x", rand.Uint32()), (a.countFilledBlocks()/garbageDivisor/blocksPerWrite+1)*blocksPerWrite
-	if err := a.writeVolume(ctx, name, 0, rand.Uint64(), blockCount, "--retention", minRetention.String()); err != nil {
+	name, blockCount := fmt.Sprintf("discarded-%x", rand.Uint32()), (a.countFilledBlocks()/garbageDivisor/blocksPerWrite+1)*blocksPerWrite
+	uri, err := a.createVolume(ctx, name, blockCount*block.Size, 0, "--retention", minRetention.String())
+	if err != nil {
 		return err
 	}
-	return errors.Join(a.runCommand(ctx, nil, "volume", "delete", name), retry.Sleep(ctx, minRetention),
+	err = a.useExport(ctx, name, uri, func(export *nbd.Client) error {
+		err := writeBlocks(ctx, export, rand.Uint64(), blockCount)
+		for first := uint64(0); first < blockCount && err == nil; first += missedBlockCount {
+			err = export.Trim(ctx, block.Offset(first*block.Size), min(missedBlockCount, blockCount-first)*block.Size)
+		}
+		return err
+	})
+	return errors.Join(err, a.writeVolume(ctx, "after-"+name, 0, rand.Uint64(), missedBlockCount), retry.Sleep(ctx, minRetention),
 		a.runCommand(ctx, nil, "node", "maintenance", string(getNodeName(a.nodeCount-1))),
 		a.stopLastNodes(ctx, 1, syscall.SIGTERM), runClusterCommand("gc")(a, ctx))
 }

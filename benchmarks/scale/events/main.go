@@ -79,7 +79,7 @@ func newCommand() *cobra.Command {
 	flags = command.Flags()
 	flags.StringVar(&o.keptDirectory, "resume", "", "continue with the first --nodes nodes of this directory from --keep, and keep it")
 	flags.BoolVar(&o.evictsIndexes, "uncached", false, "evict the hash indexes from the page cache ten times a second")
-	flags.Float64SliceVar(&o.millionsOfCopies, "sizes", []float64{0.3, 3}, "millions of copies per node; each takes about 140 bytes")
+	flags.Float64SliceVar(&o.millionsOfCopies, "sizes", []float64{0.3, 3}, "millions of copies per node; each takes about 200 bytes")
 	flags.StringSliceVar(&o.eventNames, "events", listEventNames()[:slices.Index(listEventNames(), firstRemovalEvent)], "events to measure at each size, in order, from "+strings.Join(listEventNames(), ","))
 	flags.Float64Var(&o.probeRate, "probe-rate", 208, "commits per second on each of the first three nodes; 0 leaves the cluster idle")
 	flags.DurationVar(&o.eventTimeout, "event-timeout", 20*time.Minute, "longest time of one event")
