@@ -39,6 +39,16 @@ func (r *run) runOnNewCluster(parentCtx context.Context) (err error) {
 	if r.environment, err = r.prepareEnvironment(directory); err != nil {
 		return err
 	}
+	if r.record.Scenario == scenarioMove {
+		destination, err := os.MkdirTemp(r.destinationDirectory, "varve-peak-")
+		if err != nil {
+			return err
+		}
+		defer func() { _ = os.RemoveAll(destination) }()
+		if err := r.environment.RelocateCluster(destinationCluster, destination); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithCancelCause(parentCtx)
 	defer cancel(nil)
 	go func() { cancel(r.watchFreeSpace(ctx)) }()

@@ -32,6 +32,7 @@ type options struct {
 	roundCount                      int
 	duration, warmup, drainTimeout  time.Duration
 	dataDirectory, outputDirectory  string
+	destinationDirectory            string
 	dataMiB, diskCapMiB, minFreeGiB uint64
 	prefill, measuresReferences     bool
 	savesProfiles, isScorecard      bool
@@ -87,6 +88,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.warmup, "warmup", 5*time.Second, "load before each measurement")
 	flags.DurationVar(&o.drainTimeout, "drain-timeout", time.Minute, "longest wait for the backlog and for background work; 0 skips the costs")
 	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "directory on the disk under test")
+	flags.StringVar(&o.destinationDirectory, "destination-dir", "/dev/shm", "directory of the destination's nodes in the row move, which must not load the source's disk")
 	command.PersistentFlags().StringVar(&o.outputDirectory, "output", "", "directory for each run's JSON record and node logs, and each scenario's SVG plot")
 	flags.BoolVar(&o.savesProfiles, "profile", false, "also save a CPU profile of this machine's first node in --output")
 	flags.Uint64Var(&o.dataMiB, "data-mib", 512, "data per writing node that move, gc, scrub and repair work on; the row limits uses twice as much")

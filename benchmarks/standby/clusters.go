@@ -44,7 +44,7 @@ func (r *run) measureOnNewClusters(ctx context.Context, binary string) (figures 
 		return "", err
 	}
 	defer func() { err = errors.Join(err, environment.KillAll(context.WithoutCancel(ctx))) }()
-	if err := relocateStandbyNodes(environment, directories[1]); err != nil {
+	if err := environment.RelocateCluster(standbyName, directories[1]); err != nil {
 		return "", err
 	}
 	if err := environment.StartAll(ctx, devcluster.Launcher{Executable: binary}); err != nil {
@@ -55,18 +55,6 @@ func (r *run) measureOnNewClusters(ctx context.Context, binary string) (figures 
 	}
 	figures, err = r.measureRow(ctx)
 	return figures, errors.Join(err, r.source.Close(), r.standby.Close())
-}
-
-// relocateStandbyNodes makes the data directory of each a symbolic link into directory.
-func relocateStandbyNodes(environment *devcluster.Environment, directory string) error {
-	status, err := environment.GetStatus()
-	for _, node := range status.Nodes {
-		if node.Cluster == standbyName {
-			target := filepath.Join(directory, string(node.Name))
-			err = errors.Join(err, os.Mkdir(target, 0o700), os.MkdirAll(filepath.Dir(node.DataDirectory), 0o700), os.Symlink(target, node.DataDirectory))
-		}
-	}
-	return err
 }
 
 func (r *run) connectToClusters(environment *devcluster.Environment) error {

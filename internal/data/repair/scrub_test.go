@@ -154,6 +154,9 @@ func TestScrubWithDownNodeRestoresThreeCopiesAndClaimsNoLoss(t *testing.T) {
 	f, holders := newSinglePartitionFixture(t)
 	_, blocks := f.createVolume()
 	f.killNode(holders[0])
+	for _, owner := range holders[1:3] { // Its comparison would restore the first deleted copy from the second.
+		require.Eventually(t, func() bool { return len(f.getService(owner).backlog.getProgress().Pending) == 0 }, testTimeout, time.Millisecond)
+	}
 	f.deleteAllCopies(blocks[0].Hash)
 	report := f.scrubCluster()
 	require.Zero(t, report.LostBlockCount)

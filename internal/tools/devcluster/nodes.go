@@ -86,6 +86,17 @@ func (e *Environment) GetStatus() (Status, error) {
 	return status, nil
 }
 
+// RelocateCluster makes the data directory of each node of a cluster a symbolic link into directory. It must precede their first start.
+func (e *Environment) RelocateCluster(name, directory string) (err error) {
+	for _, node := range e.manifest.Nodes {
+		if node.Cluster == name {
+			target := filepath.Join(directory, string(node.Name))
+			err = errors.Join(err, os.Mkdir(target, 0o700), os.MkdirAll(e.getNodeDirectory(node), 0o700), os.Symlink(target, e.getDataDirectory(node)))
+		}
+	}
+	return err
+}
+
 // StartAll starts or resumes every node and link, waits until all serve I/O, and pairs the clusters.
 // If that fails, it kills the processes that it started.
 func (e *Environment) StartAll(ctx context.Context, launcher Launcher) error {
