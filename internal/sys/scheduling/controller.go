@@ -58,7 +58,7 @@ type controller struct {
 	lastDebtFreeTime time.Time
 	burst            burstDetector
 
-	lastRequestTime, lastCommitTime, lastBulkGrantTime, lastFeedbackTime time.Time
+	lastRequestTime, lastCommitTime, lastBulkGrantTime, lastMaintenanceGrantTime, lastFeedbackTime time.Time
 	// These are the last use of either rate, the last that the reference excludes, and the last wait.
 	lastUseTime, lastGrantTime, lastWaitTime time.Time
 	// heavyLoadEnd is when the last Scheduler.NoteHeavyLoad expires.
@@ -126,6 +126,9 @@ func (c *controller) defersDestage(now time.Time) bool {
 func (c *controller) selectBudget(now time.Time) budgetKind {
 	if now.Sub(c.lastBulkGrantTime) < idleTimeout {
 		return budgetBulk
+	}
+	if now.Sub(c.lastMaintenanceGrantTime) < idleTimeout {
+		return budgetMaintenance
 	}
 	return budgetBackground
 }

@@ -9,8 +9,9 @@ import (
 type budgetKind uint8
 
 const (
-	// budgetBackground and budgetBulk set the shared rate: the second while bulk writes use it.
+	// The last of these three whose classes use the shared rate sets it.
 	budgetBackground budgetKind = iota
+	budgetMaintenance
 	budgetBulk
 	// budgetCongestion defers destage, and limits the bulkWindow.
 	budgetCongestion
@@ -20,9 +21,10 @@ const (
 // budgetPolicies has the factor on the reference's tail latency above which a commit is slow, and the share
 // of the time for which work may make commits slow. That share is below 1%, so the factor bounds p99.
 var budgetPolicies = [budgetCount]struct{ factor, slowShare, initialRate float64 }{
-	budgetBackground: {factor: 1.15, slowShare: 0.008, initialRate: defaultRate},
-	budgetBulk:       {factor: 1.8, slowShare: 0.008, initialRate: defaultRate},
-	budgetCongestion: {factor: 3, slowShare: 0.004, initialRate: maxWindowRate},
+	budgetBackground:  {factor: 1.15, slowShare: 0.008, initialRate: defaultRate},
+	budgetMaintenance: {factor: 1.15, slowShare: 0.004, initialRate: minRate},
+	budgetBulk:        {factor: 1.8, slowShare: 0.008, initialRate: defaultRate},
+	budgetCongestion:  {factor: 3, slowShare: 0.004, initialRate: maxWindowRate},
 }
 
 const (

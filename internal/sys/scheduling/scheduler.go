@@ -223,6 +223,8 @@ func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) 
 	s.window.noteGrant(f, byteCount)
 	if f.lastGrantTime = now; f.class == ClassBulk {
 		s.controller.lastBulkGrantTime = now
+	} else if f.class >= ClassRepair {
+		s.controller.lastMaintenanceGrantTime = now
 	}
 	state := &s.classes[f.class]
 	state.grantedBytes.Add(float64(byteCount))

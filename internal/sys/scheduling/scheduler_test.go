@@ -149,6 +149,11 @@ func TestLateFlowReceivesItsShareAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newBusyScheduler(t)
+				s.mutex.Lock()
+				for index := range s.controller.stages { // At minRate, MaxPeerDelay alone would give the peers more than their share.
+					s.controller.stages[index].budgets[budgetMaintenance].bytesPerSecond = defaultRate
+				}
+				s.mutex.Unlock()
 				rival := startWork(t, c.selectRival(s), QuantumBytes)
 				time.Sleep(probePeriod)
 				late, earlierBytes := startWork(t, s.NewFlow(c.class), QuantumBytes), rival.Load()
