@@ -107,7 +107,7 @@ Larger pack writes save 0.7 ms of that, but had a worse p99 at 10x. Verifying a 
 | `pg_restore` | 5.0, 12.5 | 3.8, 4.5 |
 | `CREATE INDEX` | 5.5, 3.1 | 5.1, 2.7 |
 
-The commits' p99 beside them was 1.3 to 2.8 times its own. A volume with commits of its own still never yields, which includes the last two jobs for much of their time.
+The commits' p99 beside them was 1.3 to 2.8 times its own. A volume with commits of its own still never yields, which includes the last two jobs for much of their time. Their times alone were of a first execution, which also sets hint bits and creates WAL files, so [their true ratios](bulk-and-read-goals.md) are worse.
 
 The databases alone, on the quiet machine with 32 MiB, in one run of 3 s each, relative to 0.2 (`947b04c`). The goals are 1.5 and 0.5:
 
@@ -118,4 +118,4 @@ The databases alone, on the quiet machine with 32 MiB, in one run of 3 s each, r
 | Redis | 1.57 | 0.66 | 0.43 |
 
 The scheduler hardly delays them: their writes waited 0.24 and 0.07 s in whole runs of PostgreSQL and MariaDB. Logging MariaDB's deep queues instead of putting them directly left its
-rate the same on four cores (214 and 266 against 256 and 214), but halved the p99 at a fixed rate (67 and 57 ms against 95 and 156). That needs a quiet machine before it is adopted.
+rate the same on four cores (214 and 266 against 256 and 214), but halved the p99 at a fixed rate (67 and 57 ms against 95 and 156). [A quiet machine confirmed that](database-latency.md#mariadb).
