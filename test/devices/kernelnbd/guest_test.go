@@ -21,6 +21,8 @@ modprobe -a nbd loop ext4 xfs
 dmesg --console-off
 cp -r /shared/* /tmp
 /tmp/device.test -test.v -test.timeout 5m
+mkdir -p /tmp/test/devices
+cd /tmp/test/devices # A test reads ../../docs.
 export GOMAXPROCS=1 # Waking another emulated CPU costs more than it gains.
 XDG_CACHE_HOME=/tmp VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 35m -test.parallel 1 -full-size \
   -test.run 'FileSystem|MountSurvives(Restarts|Crashes|Upgrade)|FencedDevice|LostDevice'
@@ -36,6 +38,7 @@ func TestKernelNBDInGuest(t *testing.T) {
 	}
 	directory := t.TempDir()
 	harness.RunProgram(t, "cp", harness.GetBinary(t), filepath.Join(directory, "varve"))
+	harness.RunProgram(t, "cp", "-r", "../../../docs", directory)
 	cacheDirectory, err := os.UserCacheDir()
 	require.NoError(t, err)
 	previousBinary := harness.GetPreviousReleaseBinary(t)
