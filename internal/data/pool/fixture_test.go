@@ -28,16 +28,16 @@ type storeHooks struct {
 	beforeGet, beforePut func(id.Node) error
 	// beforeSubmit runs on the goroutine that starts a get, unlike beforeGet.
 	beforeSubmit func(id.Node)
+	observePut   func([]block.Block)
 }
 
 type fixture struct {
 	*pooltest.Cluster
-	t     *testing.T
-	ctx   context.Context
-	hooks atomic.Pointer[storeHooks]
-	// getCount and putCount count the blocks of all store calls.
-	getCount, putCount atomic.Int64
-	hookRuns           sync.WaitGroup
+	t        *testing.T
+	ctx      context.Context
+	hooks    atomic.Pointer[storeHooks]
+	getCount atomic.Int64
+	hookRuns sync.WaitGroup
 }
 
 type hookedStore struct {
@@ -69,7 +69,9 @@ func (s hookedStore) StartGetMany(hashes []block.Hash, done func([]block.Encoded
 }
 
 func (s hookedStore) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options blockstore.PutOptions) error {
-	s.fixture.putCount.Add(int64(len(blocks)))
+	if observe := s.fixture.hooks.Load().observePut; observe != nil {
+		observe(blocks)
+	}
 	if hook := s.fixture.hooks.Load().beforePut; hook != nil && options.Reserve == blockstore.NoReserve {
 		if err := hook(s.name); err != nil {
 			return err

@@ -204,10 +204,12 @@ func (a *putAttempt) applyAnswers(ctx context.Context) (hasFailure bool, err err
 }
 
 func (a *putAttempt) updateCopies(batch *putBatch) error {
+	for _, index := range batch.overlapping {
+		a.copies[index].overlapsRepair = true
+	}
 	isFull := errors.Is(batch.err, errNodeFull)
 	for _, index := range batch.indexes {
 		state, slot := &a.copies[index], a.getSlot(index, batch.target)
-		state.overlapsRepair = state.overlapsRepair || batch.lastRepairStart >= a.start
 		if state.isComplete() {
 			continue
 		}

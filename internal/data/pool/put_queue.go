@@ -34,9 +34,9 @@ type putBatch struct {
 	// request is set while the batch is in flight. queue.mutex guards it.
 	request  *peerlatency.Request
 	sendTime time.Time
-	// err is the target's answer, and lastRepairStart the result of decodeRepairStart for it.
-	err             error
-	lastRepairStart time.Duration
+	// err is the target's answer, and overlapping has the indexes for which it satisfies overlapsRepair.
+	err         error
+	overlapping []int
 }
 
 // putQueue holds the batches of one lane for one peer, whichever volumes they are from. It has no goroutine.
@@ -191,11 +191,18 @@ func (q *putQueue) finishMessageLocked(batches []*putBatch, reply []byte, err er
 	}
 	q.messageCount--
 	q.isSuspect = err != nil
+	position, replyTime := 0, readMonotonic()
 	for _, batch := range batches {
 		if err == nil {
 			batch.attempt.routing.routes[batch.target].recordConfirmation()
 		}
-		batch.request, batch.err, batch.lastRepairStart = nil, err, decodeRepairStart(reply)
+		for _, index := range batch.indexes {
+			if overlapsRepair(reply, position, batch.attempt.start, replyTime) {
+				batch.overlapping = append(batch.overlapping, index)
+			}
+			position++
+		}
+		batch.request, batch.err = nil, err
 		batch.attempt.answers.addAnswer(batch, now)
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
+	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/blockstore"
@@ -30,6 +32,7 @@ type ServerConfig struct {
 	Endpoint  *transport.Endpoint
 	Store     Store
 	Tables    *placement.Cache
+	Members   membership.View
 	Scheduler *scheduling.Scheduler
 	// HasUnreadableDisk, if set, reports whether the node may have copies that Store does not find.
 	HasUnreadableDisk func() bool
@@ -43,7 +46,7 @@ type Server struct {
 	putGrouper                       putGrouper
 	onSparePut                       atomic.Pointer[func([]id.Partition)]
 	putCount                         atomic.Uint64
-	lastRepairStart                  atomic.Int64 // A value of readMonotonic, or zero.
+	repairStarts                     repairStarts
 
 	// tableMutex is held for reading during RunUnderTable. All calls under
 	// versions below installedVersion have ended.
@@ -54,9 +57,10 @@ type Server struct {
 // NewServer registers the pool's methods on config.Endpoint.
 func NewServer(config ServerConfig) *Server {
 	s := &Server{
-		config:     config,
-		tables:     &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
-		putGrouper: putGrouper{openGroups: map[putHeader]*putGroup{}},
+		config:       config,
+		tables:       &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
+		putGrouper:   putGrouper{openGroups: map[putHeader]*putGroup{}},
+		repairStarts: repairStarts{byPartition: map[id.Partition]time.Duration{}},
 	}
 	s.registerGetMethods()
 	config.Endpoint.Handle(putMethod, func(ctx context.Context, from id.Node, body []byte) ([]byte, error) {
@@ -120,7 +124,7 @@ func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte, isPac
 	if errors.Is(err, blockstore.ErrFull) {
 		return nil, errNodeFull
 	}
-	return s.encodeRepairAge(), err
+	return s.encodeRepairAges(len(blocks), func(position int) block.Hash { return blocks[position].Hash }), err
 }
 
 func (s *Server) storeBlocks(ctx context.Context, from id.Node, header putHeader, blocks []block.Block) error {

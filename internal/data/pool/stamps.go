@@ -32,7 +32,7 @@ type raiseStampsRequest struct {
 
 type raiseStampsReply struct {
 	IsPresent []bool
-	// RepairAge is the result of encodeRepairAge.
+	// RepairAge is the result of encodeRepairAges.
 	RepairAge []byte
 }
 
@@ -40,15 +40,15 @@ type raiseStampsReply struct {
 // hash the number of owners that have synced an intact copy with at least generation.
 // A block with fewer than three still needs a Put. A count of zero does not prove that a block is absent.
 func (c *Client) RaiseStamps(ctx context.Context, hashes []block.Hash, generation id.Generation) (copyCounts []int, err error) {
-	copyCounts, overlapsRepair, err := c.attemptRaiseStamps(ctx, hashes, generation)
-	if err == nil && overlapsRepair {
+	copyCounts, hasOverlap, err := c.attemptRaiseStamps(ctx, hashes, generation)
+	if err == nil && hasOverlap {
 		// As for a put, once is enough.
 		copyCounts, _, err = c.attemptRaiseStamps(ctx, hashes, generation)
 	}
 	return copyCounts, err
 }
 
-func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, generation id.Generation) (copyCounts []int, overlapsRepair bool, err error) {
+func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, generation id.Generation) (copyCounts []int, hasOverlap bool, err error) {
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
 		return nil, false, err
@@ -95,9 +95,11 @@ func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, ge
 		timer.Stop()
 	}
 	copyCounts = make([]int, len(hashes))
-	members := c.config.Members.GetSnapshot()
+	members, end := c.config.Members.GetSnapshot(), readMonotonic()
 	for owner, reply := range replies {
-		overlapsRepair = overlapsRepair || decodeRepairStart(reply.RepairAge) >= start
+		for position := range reply.IsPresent {
+			hasOverlap = hasOverlap || overlapsRepair(reply.RepairAge, position, start, end)
+		}
 		if owner.hasRestarted(members) {
 			continue
 		}
@@ -107,7 +109,7 @@ func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, ge
 			}
 		}
 	}
-	return copyCounts, overlapsRepair, context.Cause(ctx)
+	return copyCounts, hasOverlap, context.Cause(ctx)
 }
 
 func (s *Server) handleRaiseStamps(ctx context.Context, from id.Node, request raiseStampsRequest) (reply raiseStampsReply, err error) {
@@ -126,6 +128,6 @@ func (s *Server) handleRaiseStamps(ctx context.Context, from id.Node, request ra
 	for _, hash := range request.Hashes {
 		reply.IsPresent = append(reply.IsPresent, !isMissing[hash])
 	}
-	reply.RepairAge = s.encodeRepairAge()
+	reply.RepairAge = s.encodeRepairAges(len(request.Hashes), func(position int) block.Hash { return request.Hashes[position] })
 	return reply, err
 }

@@ -231,10 +231,20 @@ func (s *Service) requireTable(ctx context.Context, requester id.Node, version i
 	return s.config.Server.RunUnderTable(ctx, requester, version, func(*placement.Table) error { return nil })
 }
 
-func (s *Service) observeLossToken(requester id.Node, token uint64) {
-	if previous, _ := s.lossTokens.Load(requester); previous != token {
-		s.config.Server.RecordRepairStart()
-		s.lossTokens.Store(requester, token)
+// lossTokenKey includes the partition, because a comparison of all of a node's partitions asks most nodes of a cluster.
+type lossTokenKey struct {
+	requester id.Node
+	partition id.Partition
+}
+
+func (s *Service) observeLossToken(requester id.Node, request compareRequest) {
+	table := s.config.Tables.GetTable()
+	for partition := table.GetPrefixPartition(request.Range.First); partition <= table.GetPrefixPartition(request.Range.Last); partition++ {
+		key := lossTokenKey{requester, partition}
+		if previous, _ := s.lossTokens.Load(key); previous != request.LossToken {
+			s.config.Server.RecordRepairStart(partition)
+			s.lossTokens.Store(key, request.LossToken)
+		}
 	}
 }
 
@@ -244,7 +254,7 @@ func (s *Service) handleCompare(ctx context.Context, from id.Node, request compa
 	if err := s.requireTable(ctx, from, request.Version); err != nil {
 		return response, err
 	}
-	s.observeLossToken(from, request.LossToken)
+	s.observeLossToken(from, request)
 	summaries, err := s.summarizeParts(request.Range, len(request.Summaries))
 	if err != nil {
 		return response, err

@@ -130,7 +130,7 @@ type Service struct {
 	runningScrubCount atomic.Int32
 	// isFilling is the last result of detectFill.
 	isFilling atomic.Bool
-	// lossTokens maps each id.Node to its last compareRequest.LossToken.
+	// lossTokens maps each lossTokenKey to its last compareRequest.LossToken.
 	lossTokens sync.Map
 	// runningCopies has a chan struct{} as a key from each fetch of blocks until they are stored. It is then closed.
 	runningCopies sync.Map

@@ -50,7 +50,7 @@ func measurePlacementCapacity(fileSystem vfs.FS, directories []string, limitByte
 func (p *process) openPool() error {
 	p.tables = placement.NewCache(placement.CacheConfig{Catalog: p.catalog, Logger: p.logger})
 	p.poolServer = pool.NewServer(pool.ServerConfig{
-		Endpoint: p.endpoint, Store: p.blocks, Tables: p.tables, Scheduler: p.scheduler,
+		Endpoint: p.endpoint, Store: p.blocks, Tables: p.tables, Members: p.members, Scheduler: p.scheduler,
 		HasUnreadableDisk: func() bool { return len(p.directories.listFailures()) > 0 || p.blocks.HasSkippedData() },
 	})
 	p.pool = pool.NewClient(pool.ClientConfig{

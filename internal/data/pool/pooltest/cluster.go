@@ -141,7 +141,7 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	store := c.openStore(node)
 	node.Endpoint = c.options.NewEndpoint(name)
 	node.Server = pool.NewServer(pool.ServerConfig{
-		Endpoint: node.Endpoint, Store: store, Tables: node.Tables, Scheduler: node.Scheduler,
+		Endpoint: node.Endpoint, Store: store, Tables: node.Tables, Members: c.Members, Scheduler: node.Scheduler,
 		HasUnreadableDisk: func() bool { return node.HasUnreadableDisk.Load() || node.Store.HasSkippedData() },
 	})
 	node.Client = pool.NewClient(pool.ClientConfig{
