@@ -34,6 +34,8 @@ const (
 	directPipelineDepth = 2
 	// minStagingBytes is the least length of the staged requests at which further ones wait.
 	minStagingBytes = 8 << 20
+	// That length is also at least stagingFactor thresholds, because a put in a large cluster waits for the slowest of all nodes.
+	stagingFactor = 4
 	// After a failed put, writes keep their data for a delay that doubles with each such put, and halves with each successful one.
 	minDirectRetryDelay = 20 * time.Millisecond
 	maxDirectRetryDelay = 10 * time.Second
@@ -170,7 +172,7 @@ func (s *stager) isGroupFull(group *directGroup) bool {
 
 // isFull requires the mutex.
 func (s *stager) isFull() bool {
-	return s.stagedBytes >= minStagingBytes && s.stagedBytes >= s.getDirectThreshold()
+	return s.stagedBytes >= max(minStagingBytes, stagingFactor*s.getDirectThreshold())
 }
 
 func (s *stager) canPutDirectly() bool {
