@@ -71,12 +71,63 @@ A second run on the same cluster, without volumes on the paused zone. 369 of 380
 
 Nothing collapsed: each window after a peak was back at 1x's figures. At 3x the machines were 30% idle, while the node's threads waited 1.4 s per second for a core. Two cores limit this run, and the disks do not.
 
-## What to change next
+That run left five leads. [fleet-fan-out.md](fleet-fan-out.md) follows each.
 
-1. **Fewer runnable threads and system calls per commit.** The kernel takes three times the user time, and threads queue for cores on half-idle machines. Polling does not help without an idle core.
-2. **One event repeats every put of the cluster.** Within the minute, each node received about 32,000 blocks a second time, which is 28 s of its intake, and none in 24 s at 3x.
-   One window had a p99 of 84 ms instead of 21 to 35. The likely cause: a paced put lasts up to 20 s and reaches hundreds of owners, and `Put` repeats all of it if any owner has started a repair meanwhile. One node did copy 5,000 blocks.
-   The limit's probes started in the same second. Neither cause is proved.
-3. **One node made 3,300 catalog commits in that minute,** and the others 40. That cost grows with the volumes; its source is not traced.
-4. **Paced puts keep 54 MB per node unpublished,** against 13 MB at ten nodes, which lengthens drains and takeovers.
-5. A node has 2,650 descriptors and 464 MB, against 345 and 308 MB.
+## The same machines as one cluster and as ten
+
+The run above compared different hosts. Here 100 machines of four cores formed first ten clusters of 10 and then one of 100, in ten zones, with the same load and method.
+The build is `623f27e5`. "Before" is that build without the first changes of [fleet-fan-out.md](fleet-fan-out.md). 99 machines' results were collected, and none had an error or a wrong block.
+A first run of "before" is missing: its detaches took over 10 s, and the script ended the cluster before the results were printed.
+The hosts took 19 to 23% of all CPU time, so only ratios mean anything. The limit, measured on the idle machines, was 4.6 and 23 ms.
+
+| Single requests at 1x: p50, p99 in ms | 100 nodes, two runs | 100 nodes, before | Ten times 10 nodes |
+| --- | --- | --- | --- |
+| **Commit** | **4.6, 60; 5.2, 56** | 5.9, 66 | 5.4, 64 |
+| Commit over the limit | 1.0x, 2.6x; 1.1x, 2.4x | 1.3x, 2.9x | 1.2x, 2.8x |
+| In a machine's seconds with under 2% steal time (20 to 26% of all) | 3.2, 18; 3.3, 14 | 3.5, 26 | 3.3, 20 |
+| In those with over 10% (49 to 59%) | 8.4, 82; 8.4, 70 | 8.6, 79 | 9.9, 80 |
+| Stage: the generator waits for a core | 0.1, 9.9; 0.1, 9.2 | 0.1, 10.5 | 0.1, 10.6 |
+| Stage: send to the third acknowledgement | 4.6, 49; 5.0, 48 | 5.4, 51 | 5.2, 51 |
+| Within that, a member's write and sync | 0.7, 17; 0.7, 18 | 0.7, 20 | 0.7, 21 |
+| Read | 4.3, 58; 4.8, 55 | 5.3, 62 | 4.8, 59 |
+
+On 100 machines of two cores, `f3b5bc48` had 4.1 and 41 ms as one cluster, and 4.4 and 45 as ten. In the seconds with under 2% steal time, p99 was 12.6 and 12.0.
+**Up to 100 nodes, the cluster's size does not raise p99.** The differences between the columns are within the hosts' noise. 400 nodes have not been compared in this way.
+
+| Phase at 100 nodes, first run | Half of the machines | 90% | The last | 10 nodes, the last |
+| --- | --- | --- | --- | --- |
+| Cold start to serving, s | 6.6 | 6.7 | 7.0 | |
+| Load: the machine's commit p50, ms | 4.4 | 14 | 34 | 40 |
+| Load: the machine's commit p99, ms | 24 | 85 | 305 | 430 |
+| Read back, detach and delete, s | 5.1 | 5.2 | 5.9 | 4.6 |
+
+| Share of a machine's four cores, first run | The 90% with the lowest p99 | The last 10% |
+| --- | --- | --- |
+| Computing: user mode | 5% | 4% |
+| Kernel, and soft interrupts | 14%, 3% | 13%, 2% |
+| Waiting for the disk | 3% | 4% |
+| Waiting for the host (steal time) | 15% | **56%** |
+| Idle: waiting for a request or a reply | 60% | 22% |
+| Cores: node; network emulation; kernel workers; generator | 0.30; 0.35; 0.19; 0.08 | 0.36; 0.34; 0.18; 0.11 |
+| Context switches a second: the node's; the machine's | 2,400; 27,700 | 2,100; 13,000 |
+
+**The last machines were slower machines** again: the host took more than half of their time, and they had no more work.
+
+| Pushed further, one run each | 100 nodes | Ten times 10 nodes | Goal |
+| --- | --- | --- | --- |
+| A simultaneous second of 10x in every ten, for 30 s: p99; longest, ms | 260; 3,899 | 334; 1,499 | |
+| Relative to p99 at 1x: all commits; the median machine | **4.3x**; 1.9x | 5.2x; 3.6x | 3x |
+| A zone of ten nodes paused for 20 s: p99 before, during and after, ms | 75, 69, 101 | | 1.5x |
+| A zone with a voter lost: p99 before, in the next 10 s and in the next 40, ms | 54, 74, 75; longest 782 | | |
+| Sequential reads of 480 MiB, median of ten machines, MiB/s | 103 | 107 | 0.9 |
+| Writes of 512 MiB at a depth of 16 MiB, MiB/s | **34, 41, 48**; with more staging 45, 49 | 65 | 0.9 |
+| The same beside the 1x load, without more staging | **19** | 43 | |
+| Power loss of all machines under load: restart to `healthy`, s | 25 | | |
+
+The lost zone's repair had not finished when that run ended, 62 s after the loss and about 30 s after the down timeout.
+Twenty `varve verify` recorders ran through the pause, the power loss and the lost zone. They made 251,625 checks, with clocks assumed within 200 ms, and found no violation.
+
+## What stands in the way
+
+1. **The hosts.** A commit's p99 is four to five times as high in a machine's seconds with much steal time. A writer cannot hedge around its own machine. Bursts miss their goal on those machines: p99 was 408 ms in such seconds, and 45 in the quiet ones.
+2. **A direct write waits for the slowest node of the cluster.** Each put took 150 to 290 ms at 100 nodes. [fleet-fan-out.md](fleet-fan-out.md#bulk-writes) has three designs.
