@@ -250,6 +250,33 @@ None of these findings was fixed:
 - Empty log files are kept for five minutes. They took 1.1 to 1.6 GiB of each disk while repair waited for pool space.
 - With nearly full disks, writes waited for pool space and log budget instead of failing: one for 26 s, and the open loop's queue for 55 s (`3feb4c6`).
 
+## The redesigned data path
+
+A tester who wrote none of the code checked the log, confirmed reads, incremental restarts, resumable collection and erasure.
+Reading the code behind the promise of erasure found two bugs: [repair](bugs/repair-keeps-purged-data-through-an-erasure.md) and
+[a scrub](bugs/unpinned-scrub-restores-purged-data.md) kept purged data. Random faults found no lost write and no wrong read.
+
+Small clusters never reach baselines, checkpointed summaries or resumed cycles, so a second build lowered those thresholds.
+Most of its runs also overwrote released buffers and reordered commit groups. All clusters ran on one machine, on builds from `f3b5bc48` to `a5aa0f07`.
+
+| Campaign | Build | Runs | Acknowledged writes | Faults |
+| --- | --- | --- | --- | --- |
+| Kills, pauses, partitions, old and empty disks, with restores and collection | Unchanged | 9 | 435,070 | 201 |
+| The same; 62 cycles were found unfinished | Low thresholds | 7 | 268,882 | 135 |
+| The same | Race detector | 1 | 5,071 | 11 |
+| Power loss on volatile ext4 and XFS | Unchanged | 5 | 77,069 | 597 node power losses |
+| The same | Low thresholds | 3 | 28,741 | 242 node power losses |
+| Two disks erased at the first `healthy` after a fault | Low thresholds | 1 | 1,371 | 10, and 20 disks |
+| The same, with 900,000 blocks | Unchanged | 1 | 1,896 | 6, and 12 disks |
+
+- The checker reported four failed commands. Three were `volume resize` while the writer's node had the fault, which release 0.2.0 also refuses.
+  One was a restore during the kill of all nodes, which correctly said that it may have taken effect.
+- With older images of three disks, the status was unhealthy and reported the lost blocks, in both runs.
+- After 12 purges beside 26 faults, no file of a node contained purged content once `cluster gc` had no warning (`bebdc4de`). Release 0.2.0 had written the first volume.
+- Of 117 scripts for earlier bugs, 108 passed on `275ebd7c`, and none showed its bug. Five [cannot be set up any more](replaced-bug-scripts.md), and three passed alone on `d82def78`.
+  The script for kernel NBD after queue tuning has no result: its emulated guest needs an idle machine.
+- Not run: btrfs, power loss on extra disks, clock steps, full pools, long outages, and a rolling upgrade under load.
+
 ## Mistakes in the fixture
 
 - `mount -o loop` inspects every loop device of the machine, and hung for minutes on a FUSE-backed one whose server was paused. The fixture attaches its devices with ioctls.
