@@ -38,7 +38,7 @@ func TestKernelNBDInGuest(t *testing.T) {
 	}
 	directory := t.TempDir()
 	harness.RunProgram(t, "cp", harness.GetBinary(t), filepath.Join(directory, "varve"))
-	harness.RunProgram(t, "cp", "-r", "../../../docs", directory)
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "docs"), os.DirFS("../../../docs")))
 	cacheDirectory, err := os.UserCacheDir()
 	require.NoError(t, err)
 	previousBinary := harness.GetPreviousReleaseBinary(t)
