@@ -85,3 +85,37 @@ With about 15 GB of mostly dead packs, p99 beside `cluster gc` was 24 ms, at bot
 space at once: freeing 64 MiB took 6.6 ms, and 1 MiB 0.4. A busy node now unlinks a pack and then truncates it in paced steps of 1 MiB.
 The next run gave 7.8 and 7.3 ms. These are single runs, and the second stored less data, so the size of the gain is uncertain.
 Segments of the hash index, of up to 32 MiB, are still freed at once.
+
+## A budget for repair and maintenance
+
+Five nodes on a quiet machine with 32 cores, before and after the three changes below. Single runs of 10 to 18 s, so differences of 10% mean nothing. Commit p99 in ms, and its ratio:
+
+| Beside | Before | After | Seconds, before; after |
+| --- | --- | --- | --- |
+| Nothing: `benchmarks/peak` at 1x, one disk | 2.42 | 2.70 | |
+| `cluster gc` that relocates half of the data | 2.98, 1.23 | 3.22, 1.19 | 17.4; 17.9 |
+| A scrub | 2.96, 1.23 | 2.94, 1.09 | 14.0; 14.9 |
+| The repair of an empty node | 5.92, 2.45 | 4.74, **1.75** | 12.3; 10.3 |
+| A move of 1 GiB to a cluster on tmpfs | 199, 82 | 94, **35** | 5.1; 4.8 |
+| Nothing: `benchmarks/scale/events` on tmpfs, twice | 1.14, 1.18 | 1.21, 1.20 | |
+| Mark and sweep of 2 million copies per node | 2.94, 2.54; 2.4 | 2.69, 2.61; **2.2** | 13.5; 9.5 |
+
+The better ratios beside the collection and the scrub come from the worse reference, and are no gain. An earlier run with half as much more data, the old budget and the
+destination on the source's disk had 3.7, 3.8, 14 and 479 ms, after a reference of 7.3 that the preceding writes had disturbed.
+
+| Change | By itself, on four shared cores |
+| --- | --- |
+| Marks reuse their buffers | A cycle allocates 3.1 GB instead of 5.1. p99 was 5.4 and 4.8 instead of 5.2 to 6.5, beside references of 1.5 to 3.9. |
+| Workers and holders are charged their running time; holders get at least a quarter | 12.1 s instead of 13.3 and 14.0. No gain in p99: 6.6 and 5.4. |
+| Repair and maintenance start at 16 MiB/s, with 0.4% of slow commits instead of 0.8% | Not measured alone. Applied to destage too, it failed the model of a throttled disk. |
+| `GOGC=off`, not adopted | 4.5 instead of 5.3 and 5.6, with 900 MiB per node |
+
+**Wrong guess:** that Go's collector causes most of the tail. It ran once a second per node for 10 to 30 ms, but explains a quarter of the excess at most.
+
+**Where the rest goes**, by inference:
+
+- Beside a mark, p99 rises by 1.4 ms. On tmpfs that doubles it. The least rate is an eighth of the time, far more than 1% of the commits meet it, and so p99 is the cost of meeting one step.
+  A lower rate cannot finish a cycle in hours. Nodes without volumes also stayed at 50 to 120 MiB/s while the others were at 16, because they do not see the writers' latency.
+- An empty node learns its reference while it writes its log files and copies, and its sources do not pace their reads. Here all share one disk.
+- The warm-up of a move is urgent and never waits. Each source keeps 192 background reads in flight, so 960 queue at a disk that serves 62,000 a second: 15 ms, and the median commit took 15 and 24.
+  A limit of about 32 beside commits is the next step. It was not built, because it would slow the moves of small clusters, and that was not measured.

@@ -67,8 +67,7 @@ A scrub of 1 million copies per node took 40 CPU seconds, of which 22 verified t
 
 ## Limits
 
-A node that missed a sweep differs by garbage: it is compared in full, and its peers copy that garbage back. A corrupt record after a power loss counts as a certain loss and raises all stamps, which also forces a full comparison.
-Declaring a node destroyed after a power loss changes the table at once, so the check then walks all roots.
+[Missed sweeps](missed-sweeps.md) and [table changes](continuous-owners.md) were solved later. A corrupt record after a power loss counts as a certain loss and raises all stamps, which also forces a full comparison.
 Each merge step rewrites the manifest, which the summaries enlarge by up to 2.7 MiB.
 
 ## Space
