@@ -77,6 +77,12 @@ func (p *participant) sweepStore(ctx context.Context, s *session) (response swee
 	}
 	response.MayKeepGarbage = s.hasDropped.Swap(false) || response.MayKeepGarbage
 	p.lastSweep.Store(&sweepOrigin{s.generation, recovery})
+	// Garbage that a crash brings back makes repair scan its partitions. A nearly full store keeps its space for the compaction.
+	if census.Deleted.BlockCount > 0 && !p.config.Store.GetSpace().NearlyFull {
+		if err := p.config.Store.SyncDeletions(ctx); err != nil {
+			p.config.Logger.Warn("a crash would undo the last deletions of the sweep", "error", err)
+		}
+	}
 	if *response.Range == blockstore.AllHashes {
 		p.metrics.liveBytes.Set(float64(census.Live.StoredBytes))
 		p.metrics.historyBytes.Set(float64(census.History.StoredBytes))

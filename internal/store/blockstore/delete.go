@@ -54,6 +54,11 @@ func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generat
 	return swept, err
 }
 
+// SyncDeletions writes a checkpoint, so that no crash brings back the blocks that were deleted before the call.
+func (s *Store) SyncDeletions(ctx context.Context) error {
+	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error { return e.checkpoints.writeCheckpoint(task.yield) })
+}
+
 func (u *entryUpdater) dropBatch(limits []Entry, deleteEntries func([]indexEntry) Totals) (dropped Totals, err error) {
 	if len(limits) == 0 {
 		return dropped, nil
