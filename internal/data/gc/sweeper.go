@@ -77,8 +77,8 @@ func (p *participant) sweepStore(ctx context.Context, s *session) (response swee
 	}
 	response.MayKeepGarbage = s.hasDropped.Swap(false) || response.MayKeepGarbage
 	p.lastSweep.Store(&sweepOrigin{s.generation, recovery})
-	// Garbage that a crash brings back makes repair scan its partitions. A nearly full store keeps its space for the compaction.
-	if census.Deleted.BlockCount > 0 && !p.config.Store.GetSpace().NearlyFull {
+	// Garbage that a crash brings back makes repair scan its partitions. An erasure writes its own checkpoint, and a nearly full store keeps its space.
+	if census.Deleted.BlockCount > 0 && s.sweepsOnce && !p.config.Store.GetSpace().NearlyFull {
 		if err := p.config.Store.SyncDeletions(ctx); err != nil {
 			p.config.Logger.Warn("a crash would undo the last deletions of the sweep", "error", err)
 		}
