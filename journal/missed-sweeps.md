@@ -17,7 +17,7 @@ Three things had to change with it:
 
 - A sweep recorded its deletions as recent changes. They displaced the puts that a catch-up looks for, and made it copy garbage. A sweep now removes its hashes from that list.
 - That broke another case, which a run at 61 million copies showed: a crash soon after a sweep brings its last deletions back, and no window named them any more.
-  The node read 2.7 GB for nine such partitions. A sweep now ends with a checkpoint.
+  Nine partitions were then compared bucket by bucket. A sweep now ends with a checkpoint.
 - A walk after a repair asks one owner. Unswept garbage can be the last copy of a block that was put again and lost, so the partitions in which garbage was skipped are looked up on all holders.
 
 **Limits.** A partition is still compared in full if its garbage differs: when the node was down while some of it was written, when one of those blocks is put again,
