@@ -1,0 +1,59 @@
+# Size and age: each goal, met or missed
+
+## Method
+
+`benchmarks/scale/events --nodes 5 --zones 3 --sizes 1.8,18,36 --uncached`, with `7f01bcd2` less a few unrelated commits. The last node is alone in its zone, so it has every block:
+3, 30 and 61 million copies, and the others half of that. It and two others were on a disk, and the indexes were evicted from the page cache ten times a second.
+Blocks compress to about 90 bytes. All five nodes and 624 commits/s shared four cores of a machine with a load average of 100 to 300, so times are rough. Bytes are sums over the nodes, and include sockets.
+
+| Event: seconds to `healthy`; GB read | 3 million | 30 million | 61 million |
+| --- | --- | --- | --- |
+| Restart | 2.2; 0.19 | 3.8; 1.5 | 6.2; 2.7 |
+| Crash, twice | 1.7, 1.0; 0.17, 0.14 | 2.6, 3.0; 0.55, 0.66 | 5.7, 5.1; 2.3, 1.7 |
+| Restart that missed 131,072 blocks | 10.7; 2.4 | 10.9; 3.4 | 12.8; 4.3 |
+| Restart that missed a sweep of 4% | 10.5; 2.1 | 13.4; 4.6 | |
+| Three crashes, twice | 5.1, 5.1; 1.6, 2.1 | 8.1, 8.4; 4.0, 4.0 | 10.1, 7.3; 4.7, 4.7 |
+| All crash, twice | 4.6, 4.1; 2.4, 2.4 | 7.7, 7.0; 5.0, 5.8 | 9.8, 10.1; 6.2, 6.9 |
+| `cluster gc`: seconds; CPU seconds; MB of packs written | 12; 27; 2 | 76; 233; 32 | 212; 523; 98 |
+| Peak memory of a node, MiB | 475 | 802 | 829 |
+
+## The goals
+
+| Goal | Verdict | Figure |
+| --- | --- | --- |
+| Restart or crash: 1.5x at ten times the size | **Missed** | 1.7x and 2.1x. With missed writes 1.0x, and with a missed sweep 1.3x. |
+| Its bytes in proportion to what was missed | **Missed** | 0.2, 0.6 to 1.5, and 1.7 to 2.7 GB; see below |
+| Several crashes: the same | **Missed** | 1.6x and 1.7x |
+| Several crashes: 3x one | Met from 30 million | 2.6x to 2.9x there, and 1.6x to 1.8x at 61. At 3 million 3.2x to 3.8x. |
+| A further crash adds only its own cost | Met | [At 1 and 10 million](cost-of-restarts.md); not repeated |
+| A power loss with a destroyed node | Met | 7,499 lookups among a million blocks, and healthy after the 23 s of its repair; [design](continuous-owners.md) |
+| A wipe writes 5x the volume | **Missed**; not measured again | It also overwrites all garbage since the last wipe, and the logs; [why](erasure.md#overwriting-instead-of-rewriting) |
+| `cluster gc` under 1% garbage rewrites 2% | Met | No copy was relocated at any size. |
+| Steady state: 1 relocated byte per new byte | Not measured again | [0.8 to 1.7 by the skew](collection-cost.md#compaction) |
+| GC takes 5% of CPU and disk reads | Met, extrapolated | 2 µs and 120 bytes per copy. A daily cycle takes 0.8% of four cores and 2 MB/s. |
+| A cycle in 1 h | **Missed** under load, extrapolated | 90 to 105 minutes, mostly at the least rate. Idle it was [55](collection-cost.md). Failures during it ran only [in simulated time](resumed-cycles.md). |
+| A scrub's count in twice that | Not measured uncached | 1.7x to 2x [with cached indexes](cost-of-restarts.md#result) |
+| Commit p99 beside other work: 1.2x | Met for a scrub; otherwise **missed** or within the noise | Scrub 1.1x, compaction 1.2x, mark on tmpfs 2.2x, repair 1.75x, move 35x; [method and causes](background-work.md#a-budget-for-repair-and-maintenance) |
+| Repair of 5 TB in 20 minutes | Not measured | It needs 34 MB/s per node. An empty node received about 60 beside commits; the least rate is 17. |
+| Filling a node at its link's or disk's limit | Not measured again | 145 MB/s on three shared cores |
+| A lost zone | Met | Three of nine nodes killed and declared destroyed: no commit failed, and healthy after 15 s and 606,000 copies |
+| 100 times the history: 1.5x | Met, except that the periodic trim is not measured | 8,192 blocks: read p99 0.88x, attach 1.05x, restore 1.03x, an expiry 1.07x |
+| Memory: 1 GiB and 2 bytes per copy | Met | 829 of 1,140 MiB |
+| Group restore of 4,000 volumes in 20 s | Not measured | |
+| Rolling upgrade in 1 h | Met by racks, extrapolated | 40 minutes for 20 racks. One node at a time would take 13 hours. |
+
+## Where the misses come from
+
+**A restart still grows with the store.** With cached indexes it [did not](cost-of-restarts.md#result) between 1 and 10 million. The floor is the filters, 1.8 bytes per copy: 0.11 GB at 61 million, and
+2.3 GB on a full node. The rest was **not traced**. The nodes also wrote 0.3 to 0.7 GB, mostly to sockets, which suggests that some catch-ups fail and their buckets are listed.
+Continued linearly, a full node needs 90 s, and a power loss 130 s, where the previous release needed minutes and 12 hours. The next step is to log the outcome of each window in a plain crash at this size.
+
+**Several crashes** are three to five starts on the same four cores, an election, and a walk. Each also brings back the blocks that spares had dropped since their last checkpoint, and they are offered again:
+35,000 on each of two nodes, in every repetition. That is bounded by the 131,072 changes of a checkpoint.
+
+**A cycle** cannot have both goals. At the least rate it takes over an hour, and even that rate doubles the p99 of commits on tmpfs. Marks to spares that hold nothing are 40% of the holders' work, and could be omitted.
+
+## A mistake
+
+The first cluster of 30 million was lost to a change of `--capacity` at a cold start. The nodes registered one by one, so three tables followed within a second and moved a large part of the partitions,
+although the final weights were equal again. After 13 minutes and 49 million copies it had not ended. Waiting for the other nodes before a table that only changes weights would prevent that; it was not built.
