@@ -33,7 +33,7 @@ The replacement has about 1,800 lines, of which 600 are the store. The product i
 - A destination that had lost its records refused an offer, although it had passed that volume on. It now accepts any offer that still stands.
 - The abort at the source and the onward move then had the same epoch. An equal epoch in another cluster now denies the confirmation.
 
-The model leaves out blocks, names, claims and pairing again. Reading the code for the last showed that an onward move must first record its own arrival.
+The model leaves out blocks, names and pairing again. Reading the code for the last showed that an onward move must first record its own arrival.
 
 ## What the tests found
 
@@ -72,3 +72,15 @@ A false `cluster claim` left two owners for good. It now wins like a promotion w
 
 The notice is stored and sent to every peer, because the first contact may be a pairing months later. A cluster stores it only if it has
 fenced a copy or has passed the lineage on, so it follows the moves. Only a volume that has arrived by a move can be fenced.
+
+### Claims in the model
+
+The model now has one claim, made while no peer and no record answers. It found three things.
+
+- **An import that commits just after the notice was never fenced,** because each notice was delivered once. So was an arrival that a replay recovers later. All notices now repeat each minute.
+- **A claim of a lineage that a promotion had ended left two owners for good.** The promoted volume has another lineage, and a settled standby calls its source no more.
+  A cluster that knows of both now answers with a notice in the name of the promotion, which follows the same path. The promotion wins, as it does in any restore.
+  The price is that a peer can fence any claimed volume, as it can an arrived one. That renames and holds it.
+- A claimant that is restored again before the delivery yields to the other owner, which its notice then fences. Both copies remain under other names. That is not changed.
+
+With promotions, two moves and two restores did not finish in 100 s. One move with two restores passes in 18 s, and the test has two moves with one.

@@ -35,3 +35,8 @@ Recording its heads would cost a synced file on five nodes each second.
 
 `cluster status` counts the copies of all records from 64 digests per node, and lists keys only where fewer than three nodes agree.
 It counts twice, 500 ms apart, because a save in progress has one or two copies.
+
+## The last fence of a group
+
+A promotion waited until each standby had the instant of its own fence, and then took the least watermark. If the catch-up call of an early member failed, that rolled back acknowledged writes
+of a member with a later fence, although the source was running. A second reader found it in the code. Every member now waits for the last fence.
