@@ -47,6 +47,8 @@ load average was 100 to 950, so these are upper bounds. No run on an idle machin
 | `-promote killed -volumes 4000` | The same | **64**, of which 38 in the command | 30 |
 
 Between 23 and 64 KB crossed the link in the seconds after a switch-over of 256 MiB, including the polls of the reversed standby.
-No larger volume was switched over: `-synthetic` hangs in its first put, also without a standby and before this work.
+No larger volume was switched over.
 The large promotions were bound by the four cores. A profile showed no hot spot: mostly catalog calls, and 10% in
-TLS handshakes with the killed source. Batching the transactions of a promotion is the next step.
+TLS handshakes with the killed source. A later profile on four shared cores had 55 to 60 ms of CPU and 18 to 19 catalog calls for each volume,
+after concurrent gets had begun to share calls. It was as flat: 13% applied transactions on the five voters, and 9% still dialed the killed source, once for each follower and attempt.
+The followers of a node now share one probe. Transactions are not batched, since that could gain at most a quarter. [Separate machines](move-at-ten-gigabits.md) have the time.

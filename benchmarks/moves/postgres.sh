@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Moves the volume of a busy PostgreSQL server. journal/measurements/moves.md describes the method.
+# Moves the volume of a busy PostgreSQL server. journal/move-at-ten-gigabits.md describes the method.
 set -euo pipefail
 
 if (($# != 5)); then

@@ -10,7 +10,7 @@ The program starts two local clusters of five nodes with an emulated link of 30 
 set, beside a log writer. At the destination, 100 reads per second also probe cold blocks, open-loop. Every read is verified.
 
 The link and the working set are scaled together. At 125 Mb/s (1/80), each node carries as much as one of 400 does at 10 Gb/s;
-500 Mb/s (1/20) is four times that. Volumes are scaled by about 1/1,000. **No move has been measured at 10 Gb/s.**
+500 Mb/s (1/20) is four times that. Volumes are scaled by about 1/1,000. [Separate machines](../move-at-ten-gigabits.md) have carried up to 7 Gb/s.
 Lists give every completed run of a build. [The journal](../move-pulls.md) has earlier builds.
 
 | Setup | Hardware (AMD EPYC) |
