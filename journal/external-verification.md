@@ -257,7 +257,7 @@ Reading the code behind the promise of erasure found two bugs: [repair](bugs/rep
 [a scrub](bugs/unpinned-scrub-restores-purged-data.md) kept purged data. Random faults found no lost write and no wrong read.
 
 Small clusters never reach baselines, checkpointed summaries or resumed cycles, so a second build lowered those thresholds.
-Most of its runs also overwrote released buffers and reordered commit groups. All clusters ran on one machine, on builds from `f3b5bc48` to `a5aa0f07`.
+Most of its runs also overwrote released buffers and reordered commit groups. All clusters ran on one machine, on builds from `f3b5bc48` to `a5aa0f07` unless stated.
 
 | Campaign | Build | Runs | Acknowledged writes | Faults |
 | --- | --- | --- | --- | --- |
@@ -267,6 +267,7 @@ Most of its runs also overwrote released buffers and reordered commit groups. Al
 | Power loss on volatile ext4 and XFS | Unchanged | 5 | 77,069 | 597 node power losses |
 | The same | Low thresholds | 3 | 28,741 | 242 node power losses |
 | Two disks erased at the first `healthy` after a fault | Low thresholds | 1 | 1,371 | 10, and 20 disks |
+| The same, on `85617572`, with the final rule for baselines | Low thresholds | 1 | 2,106 | 14, and 28 disks |
 | The same, with 900,000 blocks | Unchanged | 1 | 1,896 | 6, and 12 disks |
 
 - The checker reported four failed commands. Three were `volume resize` while the writer's node had the fault, which release 0.2.0 also refuses.
