@@ -122,6 +122,11 @@ func (w *Writer) planHedgesLocked(calls []appendCall, late *transmission, now ti
 		}
 		missingCount = len(spares) // Any of them may be the one that has returned.
 	}
+	// The cause of a silence may have stopped a spare too, which would show only after a second hedge delay.
+	hasSilentMember := slices.ContainsFunc(overdue, func(target *member) bool { return target.peers[smallBatch].GetCondition(now) == peerlatency.Stalled })
+	if hasSilentMember && missingCount < len(spares) && spares[missingCount].condition != peerlatency.Stalled {
+		missingCount++
+	}
 	for index, spare := range spares[:missingCount] {
 		isPaid := late.requests[overdue[index%len(overdue)].index].PayForHedge(now)
 		if !isPaid {

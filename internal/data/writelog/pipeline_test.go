@@ -187,6 +187,19 @@ func TestTwoMembersThatStopAtPeakCostOneHedge(t *testing.T) {
 	}
 }
 
+func TestPausedMemberAndPausedFirstSpareCostOneHedge(t *testing.T) {
+	runWithoutRestarts(t, 5, func(t *testing.T, f *fixture) {
+		writers := f.openWriters(10)
+		f.setRoundTrip(2 * time.Millisecond)
+		runCommits(writers, 200, 500*time.Microsecond)
+		for _, node := range writers[0].fixture.listMembers()[2:4] {
+			f.Network.Isolate(node)
+		}
+		writers[0].startRequest(bulkPayload, bulkPayload)
+		require.Less(t, runCommits(writers, 3000, 500*time.Microsecond), 11*time.Millisecond)
+	})
+}
+
 func TestBlockedVolumeDoesNotStopTheOthers(t *testing.T) {
 	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
 		blocked, others := f.openWriter("node0"), f.openWriters(1)
