@@ -51,7 +51,7 @@ A quarter of the release's p99 is 2.0 ms, which this disk exceeds by itself with
 | At 5x, interleaved | p50, µs | p99 | Decision |
 | --- | --- | --- | --- |
 | Base | 1,258 | 5,672 | |
-| **Four copies** | 1,221 | 4,569 | Chosen. The third reply then comes 0.4 ms after the second. An earlier series gained 10%. |
+| Four copies | 1,221 | 4,569 | Chosen, and later removed. The third reply then comes 0.4 ms after the second. An earlier series gained 10%. |
 | A hedge once the third reply is two thirds of the typical latency later than the second | 1,353 | 5,255 | Rejected: the spare still needs a whole round trip. |
 | No limit on rounds | 1,265 | 5,628 | The wait moves to the member's queue. One round was 12% slower at p50, and two were level. |
 | Records in chunks that another goroutine has mapped | 1,303 | 5,690 | Rejected, although encoding 1 MiB fell from 1,430 to 490 µs |
@@ -59,15 +59,32 @@ A quarter of the release's p99 is 2.0 ms, which this disk exceeds by itself with
 | The load without its reads | 1,152 | 5,577 | |
 | The load without its bulk writes | 1,060 | 3,630 | |
 
-A loaded node sends the fourth copy while the third reply is late by 200 µs on average, and an arrival finds 0.3 to 2.25 rounds in flight. That excludes a serial client and saturation. It cost about 15% more log bytes at 7x.
-The table forced four copies. The rule itself was timed only on a contended host, interleaved with three copies: at 5x p50 was equal and p99 11.3 against 11.7 ms. At 10x p50 was 1.77 against 1.90 ms,
-and p99 46 against 10, nearly all from three windows of 50 ms. So its gain is not confirmed; `--log-send-count 3` turns it off.
+A loaded node then sent the fourth copy while the third reply was late by 200 µs on average, for about 15% more log bytes. On a quiet host, in turns of 250 ms for 24 s at 5x, that rule had a p50 and p99 of
+1,074 and 3,942 µs, three copies 1,081 and 4,155, and four 1,077 and 4,277. That is within the noise, so the rule was removed. A lightly loaded node still sends a fourth copy where it measures a gain.
 
-On that host, alternating runs of 15 s at 5x gave a p50 of 1.34, 1.32 and 1.61 ms against the release's 4.67, 3.44 and 3.25, and a p99 of 16, 6.7 and 24 against 16, 79 and 64.
+On a contended host, alternating runs of 15 s at 5x gave a p50 of 1.34, 1.32 and 1.61 ms against the release's 4.67, 3.44 and 3.25, and a p99 of 16, 6.7 and 24 against 16, 79 and 64.
 One run of 10 s each gave 0.96 and 2.5 ms against 2.14 and 5.7 at 1x. At 10x it gave 1.8 and **153** against 4.5 and 10, which was not traced.
 
 The longest commits, of 22 ms, waited in the bulk gate: a queue had written 1 MiB after 100 ms without a commit. A busy queue that had once fallen behind stayed there, because no write found it shallow again,
 and p99 was 423 ms on a busy machine. A large write after 64 small ones is no longer paced.
+
+## The tail by cause
+
+A second trace joined the stages with the kernel's `sched_switch` and `sched_waking` events and with stack samples, and followed each commit backwards through the threads that woke each other.
+It ran at 5x after [the log had stopped growing](log-turnover.md), with small pages. Tracing raised p99 from 4.2 to 5.6 ms. Mean µs of the 571 commits from p98 to p99.7:
+
+| The commit was waiting for | µs | Of which |
+| --- | --- | --- |
+| A running event loop | 1,291 | No function had a fifth: socket calls, TLS, Go's scheduler and `io_submit`, much of it for other requests |
+| Another running thread of a node | 698 | Bulk batches; 170 of page faults, which [huge pages](huge-pages.md) address |
+| A core that a node's thread had | 1,245 | **Although about 25 of the 32 cores were idle.** This kernel avoids waking a halted virtual core. |
+| A core that the generator, a kernel worker or another program had | 611 | |
+| A halted core | 250 | |
+| The device | 446 | The write, the inode and the flush |
+| The generator | 363 | |
+| Other | 281 | |
+
+A quarter of these commits followed over 30 KB of their own volume. The device is a twelfth, and waiting for a core two fifths. At the median it was 200 and 365 of 1,143 µs, in another run.
 
 ## Other goals
 
@@ -76,7 +93,7 @@ and p99 was 423 ms on a busy machine. A large write after 64 small ones is no lo
 | 50,000 writes/s on one volume | 34,400 | Six copies are 870 MB/s, and the disk takes 880 to 1,480. Of 3.2 ms, 0.9 are the sync, 0.7 the way to the member and 0.6 the socket. | Four batches in flight: 35,100. Batches of 64 KiB: 29,800; of 256 KiB: 34,900. Direct writes: 20,700. |
 | Light volumes within 3x under overload | At 30x, of which 26,000 writes/s were served: p50 11 ms, p99 140 to 557 ms | The disk's queue: a small sync takes 2.8 ms at p50. Those that follow no large write of their own have 45 to 61 ms. | Deep queues in the window of 256 KiB: no gain. Throttling to a target latency was not built, because it would also act just below the capacity. |
 | Two members killed or paused at 10x | p99 9.1 to 9.9 ms on three writing nodes; longest 27 to 51 ms | The pause costs a bulk batch a hedge of 35 ms. | |
-| A steady 10x | p99 6.6 ms over 35 s in one run, and 45 to 150 ms over 42 s in another | The virtual disk slows after about 10 GB. Deferring destage does not help: it saved 160 MB/s, and the growing log then wrote 130 MB/s of filler. | |
+| A steady 10x | p99 6.6 ms over 35 s in one run, and 45 to 150 ms over 42 s in another | [The log grew](log-turnover.md), which it no longer does. | |
 | Half the CPU | 821 µs against 1,164 at 1x, and 537 against 387 at 10x, where the loops poll; one run each, undrained | At 1x on tmpfs: 36% system calls, of which socket writes are half; no Go function has 5%. A commit makes about 45 allocations, for 5%. | |
 
 ## Wrong guesses
