@@ -86,6 +86,28 @@ It ran at 5x after [the log had stopped growing](log-turnover.md), with small pa
 
 A quarter of these commits followed over 30 KB of their own volume. The device is a twelfth, and waiting for a core two fifths. At the median it was 200 and 365 of 1,143 µs, in another run.
 
+Options after that trace, at 5x in turns of 250 ms. The host took 0.6 and 1% of the CPU time, in stalls that decide p99, so the table has p50 and p90 in µs. None was adopted.
+
+| Option | First run | Second run |
+| --- | --- | --- |
+| Base | 1,235; 3,055 | 1,000; 3,093 |
+| No destage: a bound, whose work moved to the other turns of that run | 1,078; 2,244 | |
+| Destage at no more than 24 MiB/s per node | | 982; 2,742 |
+| Pack writes of 64 KiB | 1,358; 3,016 | 1,042; 3,125 |
+| Always polling for 2 ms, which takes five cores at any load | 1,139; 2,528 | |
+| Polling for 2 ms under load | | 948; 3,497 |
+| No polling | 1,552; 3,367 | |
+| `GOMAXPROCS` 8; 10 | 1,244; 2,840 | 972; 2,887 |
+| Large log batches yield their core | 1,172; 2,723 | 1,014; 5,167 |
+| No thread on the core of the disk's interrupt | 1,170; 2,984 | |
+| Time slices of 3 ms; of 100 µs | 1,282; 3,583 and 1,244; 3,341 | |
+| `GOGC=1000` | 1,238; 3,213 | |
+
+## Two paused members
+
+A hedge went to one spare. If that one had stopped too, the commit waited for a second hedge delay: 13.5 ms in simulated time. A hedge around a silent member now goes to both spares, and takes under 11.
+With two nodes paused at 10x, one run of 14 s each, the longest commit took 25.9 ms against 27.4, and p99 was 5.0 against 6.0. That difference is within the noise.
+
 ## Other goals
 
 | Goal | Measured | Where the rest goes | Tried |

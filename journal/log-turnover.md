@@ -48,8 +48,22 @@ A larger preallocation only moves the first writes to the start.
 A member's **turnover time** is how long its present appends take to fill half of its preallocation. Each reply carries it, because a writer's own log does not show its neighbors' load.
 A writer lowers its batch age to the shortest one, but not below 2 s, or 50 ms per node. The catalog thus gets no more transactions than 400 nodes make at the mean load, and **a cluster of that size keeps its 20 s**.
 
-A load is **heavy** after 3 s with a turnover time below 5 s. Slow commits then defer no destage. A burst does only on a machine with fewer than 16 cores,
+A load is **heavy** after 3 s with a turnover time below 4 s. Slow commits then defer no destage. A burst does only on a machine with fewer than 16 cores,
 where [deferring all of it](scheduler.md) gave 25 ms against 39. That was not measured again.
+
+The tables above had a limit of 5 s. That made the busiest node heavy at 2.5x, so on disks capped at 20 MiB/s destage resumed after 8 s: p99 was 57 and 330 ms, against 94 without the rule and 17 to 47 with a limit of 3 or 4 s (all but the first on a busy machine).
+What remains there is the first two seconds of the cap, with commits of 40 to 170 ms. [An earlier run](latency-budget.md) had 6.2 and at most 50; shorter batches may be the cause.
+
+## Beyond a steady 10x
+
+One run each. The host was busy, and took the share of the CPU time in the last column, so these are no limits of the design.
+
+| Load | Commit p50, p99 in ms | Largest mean log, MiB | Steal time |
+| --- | --- | --- | --- |
+| 7x with collections, 48 s | 3.1, 14.6; the pool grew by 36% of the written copies | | 1.2% |
+| 10x with collections, 60 s | 9.4, 94; 67% | 258 | 10% |
+| 20x, 25 s | 9 to 11 and 82 to 1,860 for 15 s, at 800 to 900 MiB/s. The disk then slowed, and busy volumes fell 7 s behind. Light volumes had a p99 of 248. | 490 | 1.5% |
+| Bursts of 10x, 30 s, before the rule for heavy loads | 1.4, 5.5 | 257 | 0 |
 
 ## Tails with direct writes
 

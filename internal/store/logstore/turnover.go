@@ -7,7 +7,7 @@ const (
 	turnoverWindow  = time.Second
 	maxTurnoverTime = time.Minute
 	// The load is heavy after heavyWindowCount consecutive windows with a turnover time below heavyTurnoverTime.
-	heavyTurnoverTime = 5 * time.Second
+	heavyTurnoverTime = 4 * time.Second
 	heavyWindowCount  = 3
 )
 
