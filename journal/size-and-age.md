@@ -2,7 +2,7 @@
 
 ## Method
 
-`benchmarks/scale/events --nodes 5 --zones 3 --sizes 1.8,18,36 --uncached`, with `7f01bcd2` less a few unrelated commits. The last node is alone in its zone, so it has every block:
+`benchmarks/scale/events --nodes 5 --zones 3 --sizes 1.8,18,36 --uncached`, with the code of `7f01bcd2`, which lacks the maintenance budget and the checkpoint after a sweep. The last node is alone in its zone, so it has every block:
 3, 30 and 61 million copies, and the others half of that. It and two others were on a disk, and the indexes were evicted from the page cache ten times a second.
 Blocks compress to about 90 bytes. All five nodes and 624 commits/s shared four cores of a machine with a load average of 100 to 300, so times are rough. Bytes are sums over the nodes, and include sockets.
 
@@ -29,7 +29,8 @@ Blocks compress to about 90 bytes. All five nodes and 624 commits/s shared four 
 | A power loss with a destroyed node | Met | 7,499 lookups among a million blocks, and healthy after the 23 s of its repair; [design](continuous-owners.md) |
 | A wipe writes 5x the volume | **Missed**; not measured again | It also overwrites all garbage since the last wipe, and the logs; [why](erasure.md#overwriting-instead-of-rewriting) |
 | `cluster gc` under 1% garbage rewrites 2% | Met | No copy was relocated at any size. |
-| Steady state: 1 relocated byte per new byte | Not measured again | [0.8 to 1.7 by the skew](collection-cost.md#compaction) |
+| Steady state: 1 relocated byte per new byte | Met for skewed writes in [the model](collection-cost.md#compaction) | 0.8 there, but 1.4 to 1.7 with less skew. Two minutes of the database load had 0.42, and no steady state yet. |
+| The pool never fills with garbage | Not measured | That run used a fifth of its capacity. |
 | GC takes 5% of CPU and disk reads | Met, extrapolated | 2 µs and 120 bytes per copy. A daily cycle takes 0.8% of four cores and 2 MB/s. |
 | A cycle in 1 h | **Missed** under load, extrapolated | 90 to 105 minutes, mostly at the least rate. Idle it was [55](collection-cost.md). Failures during it ran only [in simulated time](resumed-cycles.md). |
 | A scrub's count in twice that | Not measured uncached | 1.7x to 2x [with cached indexes](cost-of-restarts.md#result) |
@@ -39,7 +40,7 @@ Blocks compress to about 90 bytes. All five nodes and 624 commits/s shared four 
 | A lost zone | Met | Three of nine nodes killed and declared destroyed: no commit failed, and healthy after 15 s and 606,000 copies |
 | 100 times the history: 1.5x | Met, except that the periodic trim is not measured | 8,192 blocks: read p99 0.88x, attach 1.05x, restore 1.03x, an expiry 1.07x |
 | Memory: 1 GiB and 2 bytes per copy | Met | 829 of 1,140 MiB |
-| Group restore of 4,000 volumes in 20 s | Not measured | |
+| Group restore of 4,000 volumes in 20 s | **Missed** on four cores | 88 s to the first read, with all volumes attached. It took 80 ms of CPU time per volume, so 20 s needs 16 cores. An earlier attempt was stopped after a minute. |
 | Rolling upgrade in 1 h | Met by racks, extrapolated | 40 minutes for 20 racks. One node at a time would take 13 hours. |
 
 ## Where the misses come from
