@@ -4,13 +4,21 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 )
 
-const maxClockProbeInterval = 2500 * time.Millisecond
+const (
+	maxClockProbeInterval = 2500 * time.Millisecond
+	// After most voters' clocks step forward by more than minForwardStep, docs/guarantees.md permits refusals for maxRefusalAfterStep.
+	minForwardStep      = 2 * time.Second
+	maxRefusalAfterStep = 4 * time.Second
+)
 
 // machineClock has a wall clock that can be wrong. Both of its clocks can stand still.
 type machineClock struct {
@@ -62,6 +70,23 @@ func (c *machineClock) stopClocks() (resume func() time.Duration) {
 	}
 }
 
+func (c *machineClock) isStoppedLongerThan(duration time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.stopTime.IsZero() && time.Since(c.stopTime) > duration
+}
+
+// hasStoppedVoterMajority reports whether the correction of the stopped clocks steps most voters by more than minForwardStep.
+func (c *cluster) hasStoppedVoterMajority() bool {
+	stoppedCount := 0
+	for _, m := range c.machines {
+		if m.isVoter() && m.clock.isStoppedLongerThan(minForwardStep) {
+			stoppedCount++
+		}
+	}
+	return stoppedCount > len(c.catalog.voterNames)/2
+}
+
 // pauseMachines is the pause of a hypervisor. The monotonic clocks never make up for it, and the wall clocks of non-voters do so late.
 // Nodes of the previous release rely on their clocks, so during an upgrade the clocks keep running.
 func (i *injector) pauseMachines(targets []*machine) (heal func()) {
@@ -73,6 +98,9 @@ func (i *injector) pauseMachines(targets []*machine) (heal func()) {
 		resumeClocks, correctionDelay := m.clock.stopClocks(), drawDuration(i.random, 3*time.Second)
 		lastContact := i.healthyTime.Add(-maxClockProbeInterval) // Any fault since may have cut the node off from the voters.
 		return func() {
+			if m.isVoter() && i.hasStoppedVoterMajority() {
+				i.clockStops.addForwardStep(time.Now())
+			}
 			missed := resumeClocks()
 			i.clockStops.addInterval(lastContact, time.Now())
 			if m.isVoter() {
@@ -89,6 +117,8 @@ func (i *injector) pauseMachines(targets []*machine) (heal func()) {
 type clockStops struct {
 	mutex     sync.Mutex
 	intervals []clock.Interval
+	// afterSteps has the instants that may be refused after each forward step of most voters' clocks.
+	afterSteps []clock.Interval
 }
 
 var ambiguousRangePattern = regexp.MustCompile(`from (\S+) to (\S+) are ambiguous`)
@@ -99,7 +129,14 @@ func (s *clockStops) addInterval(start, end time.Time) {
 	s.intervals = append(s.intervals, clock.Interval{Earliest: clock.FromTime(start), Latest: clock.FromTime(end)})
 }
 
-// explainsRefusal reports whether message refuses a range of instants that overlaps a stop, as docs/guarantees.md permits.
+func (s *clockStops) addForwardStep(stepTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.afterSteps = append(s.afterSteps, clock.Interval{Earliest: clock.FromTime(stepTime), Latest: clock.FromTime(stepTime.Add(maxRefusalAfterStep))})
+}
+
+// explainsRefusal reports whether message refuses a range of instants that overlaps a stop or lies within one of afterSteps, as
+// docs/guarantees.md permits. The range of a volume that arrives just after a step starts at its arrival, so it overlaps no stop.
 func (s *clockStops) explainsRefusal(message string) bool {
 	match := ambiguousRangePattern.FindStringSubmatch(message)
 	if match == nil {
@@ -107,9 +144,29 @@ func (s *clockStops) explainsRefusal(message string) bool {
 	}
 	from, fromErr := time.Parse(time.RFC3339Nano, match[1])
 	to, toErr := time.Parse(time.RFC3339Nano, match[2])
+	if fromErr != nil || toErr != nil {
+		return false
+	}
+	refused := clock.Interval{Earliest: clock.FromTime(from), Latest: clock.FromTime(to)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return fromErr == nil && toErr == nil && slices.ContainsFunc(s.intervals, clock.Interval{Earliest: clock.FromTime(from), Latest: clock.FromTime(to)}.Overlaps)
+	return slices.ContainsFunc(s.intervals, refused.Overlaps) || slices.ContainsFunc(s.afterSteps, func(permitted clock.Interval) bool {
+		return permitted.Contains(refused.Earliest) && permitted.Contains(refused.Latest)
+	})
+}
+
+func TestRefusalAfterAStopRequiresAForwardStep(t *testing.T) {
+	const message = "from 2000-01-01T00:00:23.288Z to 2000-01-01T00:00:26.448Z are ambiguous"
+	resumeTime := time.Date(2000, 1, 1, 0, 0, 22, 891e6, time.UTC)
+	var stops clockStops
+	stops.addInterval(resumeTime.Add(-3*time.Second), resumeTime)
+	require.False(t, stops.explainsRefusal(message), "no step")
+	stops.addForwardStep(resumeTime.Add(-time.Second))
+	require.False(t, stops.explainsRefusal(message), "the range ends more than maxRefusalAfterStep after the step")
+	stops.addForwardStep(resumeTime.Add(time.Second))
+	require.False(t, stops.explainsRefusal(message), "the range starts before the step")
+	stops.addForwardStep(resumeTime)
+	require.True(t, stops.explainsRefusal(message))
 }
 
 // stepOneClock leaves cluster time correct: each majority of the voters still has two correct clocks. Nodes
