@@ -87,13 +87,19 @@ func (f *baselineFixture) revertBlock(hash block.Hash) {
 	f.crashNodes(f.listOwners(hash)...)
 }
 
+// dropCopies durably deletes hash on all running nodes. A comparison between two deletions would restore
+// the first copy, so they follow synctest.Wait and precede EraseGarbage, during which the time can advance.
 func (f *baselineFixture) dropCopies(hash block.Hash) {
-	for _, name := range f.ListCopies(hash) {
-		store := f.GetNode(name).Store
-		_, err := store.DropIfStampAtMost([]blockstore.Entry{{Hash: hash, Stamp: math.MaxUint64}})
+	synctest.Wait()
+	names := f.ListCopies(hash)
+	for _, name := range names {
+		_, err := f.GetNode(name).Store.DropIfStampAtMost([]blockstore.Entry{{Hash: hash, Stamp: math.MaxUint64}})
 		require.NoError(f.t, err)
-		require.NoError(f.t, store.EraseGarbage(f.ctx)) // It makes the deletion durable.
 	}
+	for _, name := range names {
+		require.NoError(f.t, f.GetNode(name).Store.EraseGarbage(f.ctx)) // It makes the deletion durable.
+	}
+	require.Empty(f.t, f.ListCopies(hash))
 }
 
 func (f *baselineFixture) countLookups() (count uint64) {
