@@ -46,6 +46,8 @@ type poller struct {
 	mutex   sync.Mutex
 	sources map[int32]*source
 	leader  *worker
+	// idleWorker is the last one that has returned, or nil. An idle process starts a worker for each event.
+	idleWorker *worker
 	// takeoverTime is zero unless the leader runs tasks.
 	takeoverTime time.Duration
 	// tasks[nextTask:] have not started. There are none while the leader sleeps.

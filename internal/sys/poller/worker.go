@@ -45,9 +45,14 @@ func yieldCore() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 
 // runWorker returns when it finds another leader, or when the process is idle.
 func (p *poller) runWorker() {
-	w := &worker{poller: p, yieldTime: readMonotonic()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	w := p.idleWorker
+	if w == nil {
+		w = &worker{poller: p}
+	}
+	p.idleWorker, w.lastSource, w.yieldTime = nil, nil, readMonotonic()
+	defer func() { p.idleWorker = w }()
 	for p.acquireLeadershipLocked(w) {
 		isActive := hasRecentRequest()
 		w.collectTasksLocked(isActive && !p.hasTaskLocked())
