@@ -126,8 +126,12 @@ func TestClaimWithoutAnnotationGetsItsMovedVolume(t *testing.T) {
 		clusters.Run(t, "volume", "label", volume.id, "csi.varve.io/adopt-in=b/other")
 		west.Run(t, "standby", "promote", "--selector", "claim=protected", "--accept-loss")
 		requireSupersededSource := func() {
-			_, err := source.CreateSnapshot(t.Context(), &spec.CreateSnapshotRequest{Name: "late", SourceVolumeId: volume.id})
-			require.ErrorContains(t, err, `has moved to cluster "b"`)
+			// Every request is refused. The driver learns the destination by polling.
+			harness.WaitUntil(t, "the refusal names the standby's cluster", func() bool {
+				_, err := source.CreateSnapshot(t.Context(), &spec.CreateSnapshotRequest{Name: "late", SourceVolumeId: volume.id})
+				requireCode(t, codes.NotFound, err)
+				return strings.Contains(err.Error(), `has moved to cluster "b"`)
+			})
 		}
 		requireSupersededSource()
 		requirePending(t, destination, f.applyClaim("shop", "protected", ""), "varve --cluster b volume label "+volume.id+" csi.varve.io/adopt-in=b/shop")
