@@ -84,7 +84,7 @@ func TestPausedWriterIsRefusedAndErasedNodeRejoins(t *testing.T) {
 	require.Error(t, <-results)
 
 	cluster.KillNodes(oldWriter)
-	cluster.EraseData(oldWriter)
+	cluster.DeleteData(oldWriter)
 	cluster.StartNodes(oldWriter)
 	require.Len(t, cluster.WaitUntilHealthy().Nodes, len(cluster.Nodes))
 	require.Equal(t, newWriter.Name, cluster.CLI.ShowVolume(t, volume.name).AttachedNode)

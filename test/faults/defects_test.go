@@ -30,7 +30,7 @@ var defectCases = []defectCase{
 			heal := cluster.IsolateNodes(writerAndPeer...)
 			time.Sleep(time.Second)
 			cluster.KillNodes(writerAndPeer...)
-			cluster.EraseData(writerAndPeer...)
+			cluster.DeleteData(writerAndPeer...)
 			heal()
 			cluster.StartNodes(writerAndPeer...)
 		},

@@ -25,7 +25,7 @@ func TestInterruptedRepairResumes(t *testing.T) {
 	shareBytes := uint64(sizeBytes / len(cluster.Nodes) * placement.OwnerCount)
 	heldBytes := min(shareBytes, node.FindStatus(cluster.WaitUntilHealthy()).PhysicalBytes)
 	cluster.KillNodes(node)
-	cluster.EraseData(node)
+	cluster.DeleteData(node)
 
 	node.Arguments = []string{"--repair-rate", selectSize("4Mbit", "16Mbit")} // The test must see the repair in progress.
 	stepCount := selectSize[uint64](3, 10)

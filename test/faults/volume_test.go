@@ -33,7 +33,7 @@ func (v filledVolume) requireContent(t *testing.T, reader *testbed.Node) {
 func (v filledVolume) requireContentAfterLossOf(t *testing.T, nodes ...*testbed.Node) {
 	t.Helper()
 	v.cluster.KillNodes(nodes...)
-	v.cluster.EraseData(nodes...)
+	v.cluster.DeleteData(nodes...)
 	v.cluster.StartNodes(nodes...)
 	v.cluster.RequireCleanScrub()
 	v.requireContent(t, nodes[0])

@@ -48,7 +48,7 @@ var slowDefectCases = []defectCase{
 	{defect.SkipSeal, "failover", "partition,slow-catalog"},
 	{defect.SkipConfirmation, "failover", "partition"},
 	{defect.SkipReadConfirmation, "failover", "machine-pause"},
-	{defect.SkipStampCheck, "history", "crash-after-machine-pause"},
+	{defect.SkipTimestampCheck, "history", "crash-after-machine-pause"},
 	{defect.TakeDamageAsTornCommit, "log-damage", ""},
 	{defect.SkipFloorCheck, "collection", "slow-catalog,slow-network"},
 	{defect.SkipFloorRaise, "collection", "slow-catalog,slow-network"},

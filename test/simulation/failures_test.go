@@ -17,9 +17,9 @@ var failures = []fault{
 		stopNodes(targets)
 		return restartAfter((*machine).saveDisk)(i, targets)
 	}},
-	{name: "empty-disk", damagesData: true, inject: restartAfter((*machine).killNode, (*machine).eraseDisk)},
+	{name: "empty-disk", damagesData: true, inject: restartAfter((*machine).killNode, (*machine).clearDisk)},
 	{name: "older-disk", damagesData: true, inject: restartAfter((*machine).killNode, (*machine).rollBackDisk)},
-	{name: "isolation-then-loss", damagesData: true, inject: (*injector).isolateAndErase},
+	{name: "isolation-then-loss", damagesData: true, inject: (*injector).isolateAndClearDisk},
 	{name: "pause", inject: func(_ *injector, targets []*machine) func() {
 		return injectIntoEach(targets, func(m *machine) func() { return m.process.stack.Pause() })
 	}},
@@ -88,12 +88,12 @@ func (m *machine) crashAtDiskOperation() {
 	}
 }
 
-// isolateAndErase loses whatever the targets have stored only among themselves.
-func (i *injector) isolateAndErase(targets []*machine) (heal func()) {
+// isolateAndClearDisk loses whatever the targets have stored only among themselves.
+func (i *injector) isolateAndClearDisk(targets []*machine) (heal func()) {
 	defer i.partitionMachines(targets, excludeMachines(i.machines, targets))()
 	i.sleepUpTo(2 * time.Second)
 	applySteps(targets, func(m *machine) { m.process.stack.ResetConnections() })
-	return restartAfter((*machine).cutPower, (*machine).eraseDisk)(i, targets)
+	return restartAfter((*machine).cutPower, (*machine).clearDisk)(i, targets)
 }
 
 // selectOtherSide returns the other side of a partition. Sometimes machines remain that reach both sides.

@@ -99,7 +99,7 @@ func (i *injector) runRound() {
 	if !i.hasLatentDamage {
 		targets := selectElements(i.random, i.machines, maxDamagedCount)
 		i.recordFault("loss-when-healthy", targets)
-		applySteps(targets, (*machine).cutPower, (*machine).eraseDisk, (*machine).startNode)
+		applySteps(targets, (*machine).cutPower, (*machine).clearDisk, (*machine).startNode)
 		i.waitUntilHealthy()
 	}
 	i.retryUntilSuccess("scrub cluster "+i.name, i.scrubOnce)

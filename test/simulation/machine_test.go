@@ -154,6 +154,6 @@ func (m *machine) waitForExit() {
 	}
 }
 
-func (m *machine) eraseDisk()    { m.disk = simdisk.New(diskBytes) }
+func (m *machine) clearDisk()    { m.disk = simdisk.New(diskBytes) }
 func (m *machine) saveDisk()     { m.savedDisk = m.disk.Clone() }
 func (m *machine) rollBackDisk() { m.disk = m.savedDisk.Clone() }

@@ -16,7 +16,7 @@ var mistakes = []fault{
 	{name: "swapped-disks", minTargetCount: 2, inject: (*injector).swapDisks},
 	{name: "cloned-disk", damagesData: true, inject: func(i *injector, targets []*machine) func() { return injectIntoEach(targets, i.cloneMachine) }},
 	{name: "unmounted-disk", damagesData: true, inject: func(_ *injector, targets []*machine) func() {
-		applySteps(targets, (*machine).killNode, (*machine).saveDisk, (*machine).eraseDisk, (*machine).startNode)
+		applySteps(targets, (*machine).killNode, (*machine).saveDisk, (*machine).clearDisk, (*machine).startNode)
 		return func() { applySteps(targets, (*machine).killNode, (*machine).rollBackDisk, (*machine).startNode) }
 	}},
 	{name: "full-disk", damagesData: true, inject: func(i *injector, targets []*machine) func() { return injectIntoEach(targets, i.fillDisk) }},

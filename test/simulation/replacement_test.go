@@ -44,7 +44,7 @@ func (i *injector) startReplacement(m *machine) (finish func()) {
 
 // startWithNewDisk also replaces savedDisk, because the disk of a removed node must never return.
 func (m *machine) startWithNewDisk() {
-	applySteps([]*machine{m}, (*machine).forbidExit, (*machine).eraseDisk, (*machine).saveDisk, (*machine).startNode)
+	applySteps([]*machine{m}, (*machine).forbidExit, (*machine).clearDisk, (*machine).saveDisk, (*machine).startNode)
 }
 
 // finishRestoredDrains repeats the removal of each node that a restored catalog has as draining. Only that command ends a drain.

@@ -12,7 +12,7 @@ import (
 type System struct{}
 
 // ReadMonotonic returns CLOCK_BOOTTIME, usually without a system call. Go's own monotonic
-// clock stops during a suspend, which would make stamps stale.
+// clock stops during a suspend, which would make timestamps stale.
 func (System) ReadMonotonic() Monotonic {
 	return systemBootClock.readTime().Add(defect.GetMonotonicOffset())
 }

@@ -11,9 +11,9 @@ import (
 type Tracker interface {
 	Cluster
 	Sleeper
-	// ConfirmThrough returns once ListSteps has every step that made a reading up to stamp stale.
+	// ConfirmThrough returns once ListSteps has every step that made a reading up to timestamp stale.
 	// It waits while a majority of the voters is unreachable.
-	ConfirmThrough(ctx context.Context, stamp Timestamp) error
+	ConfirmThrough(ctx context.Context, timestamp Timestamp) error
 	// ListSteps returns the latest steps with a Number above after, oldest first. A step is
 	// listed exactly when the readings follow it. It does not block.
 	ListSteps(after StepNumber) StepList

@@ -10,14 +10,14 @@ import (
 // maxWaitStep bounds one sleep, so that a step of cluster time is noticed.
 const maxWaitStep = 20 * time.Millisecond
 
-// WaitUntilPast returns once cluster time is certainly later than stamp.
-func WaitUntilPast(ctx context.Context, cluster Cluster, stamp Timestamp) error {
+// WaitUntilPast returns once cluster time is certainly later than timestamp.
+func WaitUntilPast(ctx context.Context, cluster Cluster, timestamp Timestamp) error {
 	for {
 		earliest := cluster.ReadInterval().Earliest
-		if earliest > stamp {
+		if earliest > timestamp {
 			return nil
 		}
-		if err := retry.Sleep(ctx, min(stamp.Sub(earliest)+time.Microsecond, maxWaitStep)); err != nil {
+		if err := retry.Sleep(ctx, min(timestamp.Sub(earliest)+time.Microsecond, maxWaitStep)); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	SkipSeal               Name = "skip-seal"
 	SkipConfirmation       Name = "skip-confirmation"
 	SkipReadConfirmation   Name = "skip-read-confirmation"
-	SkipStampCheck         Name = "skip-stamp-check"
+	SkipTimestampCheck     Name = "skip-stamp-check"
 	RestoreOffByOne        Name = "restore-off-by-one"
 )
 

@@ -19,7 +19,7 @@ const (
 	ReadRootsBeforeFloor     Name = "read-roots-before-floor"
 	IgnorePins               Name = "ignore-pins"
 	IgnoreGCHolds            Name = "ignore-gc-holds"
-	ReopenWithoutHold        Name = "reopen-without-hold"
+	ReopenWithoutGCHold      Name = "reopen-without-hold"
 	IgnoreUnreadablePage     Name = "ignore-unreadable-page"
 	SweepCurrentGeneration   Name = "sweep-current-generation"
 	SweepWithIncompleteMarks Name = "sweep-with-incomplete-marks"

@@ -43,24 +43,24 @@ func (a Attempt) HashRequest() uint64 {
 }
 
 // HasCreated reports whether the request of a has created the record with requestHash and createdAt. A node of an earlier
-// release stores no hash, so a repeated attempt accepts such a record unless it is older than the stamp of the request.
+// release stores no hash, so a repeated attempt accepts such a record unless it is older than the timestamp of the request.
 func (a Attempt) HasCreated(requestHash uint64, createdAt clock.Timestamp) bool {
 	if requestHash != 0 {
 		return requestHash == a.HashRequest()
 	}
-	stamp, isStamped := parseRequestStamp(a.Request)
-	return a.Number > 0 && isStamped && createdAt >= stamp
+	timestamp, isTimestamped := parseRequestTimestamp(a.Request)
+	return a.Number > 0 && isTimestamped && createdAt >= timestamp
 }
 
-// RepeatsRequestBefore reports whether a is a repeated attempt of a request that is stamped with an earlier second than instant.
+// RepeatsRequestBefore reports whether a is a repeated attempt of a request that is timestamped with an earlier second than instant.
 func (a Attempt) RepeatsRequestBefore(instant clock.Timestamp) bool {
-	stamp, isStamped := parseRequestStamp(a.Request)
-	return a.Number > 0 && isStamped && stamp.Add(time.Second) <= instant
+	timestamp, isTimestamped := parseRequestTimestamp(a.Request)
+	return a.Number > 0 && isTimestamped && timestamp.Add(time.Second) <= instant
 }
 
 const (
 	attemptHorizonKey = "current"
-	// The record of a stamped request is kept while it is among the newest minAttemptRecordCount, or younger than minAttemptRecordAge.
+	// The record of a timestamped request is kept while it is among the newest minAttemptRecordCount, or younger than minAttemptRecordAge.
 	minAttemptRecordCount = 1000
 	minAttemptRecordAge   = 7 * 24 * time.Hour
 )
@@ -70,7 +70,7 @@ const (
 // node that was paused cannot apply a request after its client has finished it elsewhere.
 //
 // Only a repeated request leaves a record. A pause has no bound, so the transaction that deletes
-// a record also raises a horizon, which refuses every request with the same or an earlier stamp.
+// a record also raises a horizon, which refuses every request with the same or an earlier timestamp.
 func (c *Catalog) StartAttempt(ctx context.Context, attempt Attempt) (context.Context, error) {
 	ctx = context.WithValue(context.WithValue(ctx, attemptKey{}, attempt), attemptCheckKey{}, c.RequireLatestAttempt(attempt))
 	if attempt.Number == 0 {
@@ -92,21 +92,21 @@ func (c *Catalog) RequireLatestAttempt(attempt Attempt) Option {
 		if latest.Value > attempt.Number {
 			return fmt.Errorf("%w: attempt %d, latest %d", ErrSuperseded, attempt.Number, latest.Value)
 		}
-		if stamp, isStamped := parseRequestStamp(attempt.Request); isStamped && stamp <= horizon.Value {
-			return fmt.Errorf("%w, or the client's clock is wrong: the request is stamped %s, expected a time after %s", ErrSuperseded, stamp, horizon.Value)
+		if timestamp, isTimestamped := parseRequestTimestamp(attempt.Request); isTimestamped && timestamp <= horizon.Value {
+			return fmt.Errorf("%w, or the client's clock is wrong: the request is stamped %s, expected a time after %s", ErrSuperseded, timestamp, horizon.Value)
 		}
 		return errors.Join(latestErr, horizonErr)
 	}
 }
 
-// ExpireAttempts deletes the records of old stamped requests.
+// ExpireAttempts deletes the records of old timestamped requests.
 func (c *Catalog) ExpireAttempts(ctx context.Context, now clock.Timestamp) error {
 	records, err := c.getLatestAttempts().List(ctx, "")
-	records = slices.DeleteFunc(records, func(record Record[uint64]) bool { return !stampedRequestPattern.MatchString(record.Key) })
+	records = slices.DeleteFunc(records, func(record Record[uint64]) bool { return !timestampedRequestPattern.MatchString(record.Key) })
 	expiredCount, horizon := 0, clock.Timestamp(0)
 	for _, record := range records[:max(0, len(records)-minAttemptRecordCount)] {
-		if stamp, _ := parseRequestStamp(record.Key); now.Sub(stamp) > minAttemptRecordAge {
-			expiredCount, horizon = expiredCount+1, stamp
+		if timestamp, _ := parseRequestTimestamp(record.Key); now.Sub(timestamp) > minAttemptRecordAge {
+			expiredCount, horizon = expiredCount+1, timestamp
 		}
 	}
 	return errors.Join(err, c.getLatestAttempts().DeleteListed(ctx, records[:expiredCount], func(tx *Transaction) error {
@@ -121,11 +121,11 @@ func (c *Catalog) getAttemptHorizon() *Collection[clock.Timestamp] {
 	return NewCollection[clock.Timestamp](c, "attempt-horizon")
 }
 
-// stampedRequestPattern matches the request IDs that start with a Unix time in seconds. Their key order is that of the times.
-var stampedRequestPattern = regexp.MustCompile(`^time([1-8]\d{9})`)
+// timestampedRequestPattern matches the request IDs that start with a Unix time in seconds. Their key order is that of the times.
+var timestampedRequestPattern = regexp.MustCompile(`^time([1-8]\d{9})`)
 
-func parseRequestStamp(request string) (stamp clock.Timestamp, isStamped bool) {
-	fields := stampedRequestPattern.FindStringSubmatch(request)
+func parseRequestTimestamp(request string) (timestamp clock.Timestamp, isTimestamped bool) {
+	fields := timestampedRequestPattern.FindStringSubmatch(request)
 	if fields == nil {
 		return 0, false
 	}

@@ -13,11 +13,11 @@ import (
 )
 
 func TestExpiredAttemptRecordStillSupersedesADelayedAttempt(t *testing.T) {
-	const firstStamp, requestCount = 1_800_000_000, 1600
+	const firstTimestamp, requestCount = 1_800_000_000, 1600
 	ctx := t.Context()
 	c, store := newCatalogAtVersion(t, version.Cluster2)
 	runAttempt := func(requestIndex int, number uint64) error {
-		attemptContext, err := c.StartAttempt(ctx, catalog.Attempt{Request: fmt.Sprintf("time%dRANDOM", firstStamp+requestIndex), Number: number})
+		attemptContext, err := c.StartAttempt(ctx, catalog.Attempt{Request: fmt.Sprintf("time%dRANDOM", firstTimestamp+requestIndex), Number: number})
 		if err == nil {
 			_, err = c.Transact(attemptContext)
 		}
@@ -26,7 +26,7 @@ func TestExpiredAttemptRecordStillSupersedesADelayedAttempt(t *testing.T) {
 	for index := range requestCount {
 		require.NoError(t, runAttempt(index, 1))
 	}
-	require.NoError(t, c.ExpireAttempts(ctx, clock.FromTime(time.Unix(firstStamp, 0).AddDate(0, 1, 0))))
+	require.NoError(t, c.ExpireAttempts(ctx, clock.FromTime(time.Unix(firstTimestamp, 0).AddDate(0, 1, 0))))
 
 	page, err := store.List(ctx, catalog.ListRequest{Prefix: "attempt/"})
 	require.NoError(t, err)

@@ -61,8 +61,8 @@ func (v *Volume) MarkLostWrites(end clock.Timestamp) {
 }
 
 // ShrinkLostTail makes the instants through the last surviving write exact again. A publish calls it before
-// it drops segments. findLastStamp returns the stamp of the last published write before end, or zero.
-func (v *Volume) ShrinkLostTail(findLastStamp func(end id.Sequence) clock.Timestamp) {
+// it drops segments. findLastTimestamp returns the timestamp of the last published write before end, or zero.
+func (v *Volume) ShrinkLostTail(findLastTimestamp func(end id.Sequence) clock.Timestamp) {
 	if v.LostTail == nil {
 		return
 	}
@@ -73,8 +73,8 @@ func (v *Volume) ShrinkLostTail(findLastStamp func(end id.Sequence) clock.Timest
 			end, hasOpenSegment = max(end, segment.End), hasOpenSegment || !segment.Closed
 		}
 	}
-	if index, stamp := slices.Index(v.AmbiguousTimes, v.LostTail.Times), findLastStamp(end); index >= 0 && v.LostTail.Times.Contains(stamp+1) {
-		v.AmbiguousTimes[index].Earliest, v.LostTail.Times.Earliest = stamp+1, stamp+1
+	if index, timestamp := slices.Index(v.AmbiguousTimes, v.LostTail.Times), findLastTimestamp(end); index >= 0 && v.LostTail.Times.Contains(timestamp+1) {
+		v.AmbiguousTimes[index].Earliest, v.LostTail.Times.Earliest = timestamp+1, timestamp+1
 	}
 	if !hasOpenSegment && v.PublishedSequence+1 >= end {
 		v.LostTail = nil

@@ -62,7 +62,7 @@ type Volume struct {
 
 	Root              block.Hash
 	PublishedSequence id.Sequence
-	// PublishedTime is the instant through which Root is complete. All later stamps are greater.
+	// PublishedTime is the instant through which Root is complete. All later timestamps are greater.
 	PublishedTime clock.Timestamp
 	// AmbiguousTimes are the disjoint ranges whose state is unknown, because cluster time stepped or writes were lost.
 	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
@@ -80,7 +80,7 @@ type Volume struct {
 	LastRestore VolumeRestore
 	// RestoreFence is set from the fence of a restore until its publish.
 	RestoreFence RestoreFence `cbor:",omitempty"`
-	// PendingStamp is set while a restore or resize may hold a stamp that it has not published.
+	// PendingStamp is set while a restore or resize may hold a timestamp that it has not published.
 	PendingStamp PendingStamp `cbor:",omitempty"`
 	// Imports lists the moves whose blocks may still be remote.
 	Imports []id.Move `cbor:",omitempty"`

@@ -26,10 +26,10 @@ func (t *Tracker) SuspectsStep() bool {
 	return confirmed != nil && (now.wall.Sub(confirmed.wall)-now.monotonic.Sub(confirmed.monotonic)).Abs() >= minStepSize
 }
 
-// ConfirmThrough implements clock.Tracker. It sends nothing if a majority has answered since stamp.
-func (t *Tracker) ConfirmThrough(ctx context.Context, stamp clock.Timestamp) error {
-	// A stamp in the future was taken before this call.
-	age := max(t.ReadInterval().Earliest.Sub(stamp), 0)
+// ConfirmThrough implements clock.Tracker. It sends nothing if a majority has answered since timestamp.
+func (t *Tracker) ConfirmThrough(ctx context.Context, timestamp clock.Timestamp) error {
+	// A timestamp in the future was taken before this call.
+	age := max(t.ReadInterval().Earliest.Sub(timestamp), 0)
 	takenAt := t.config.Local.ReadMonotonic().Add(-age)
 	isConfirmed := func() bool {
 		confirmedAt := t.confirmedAt.Load()

@@ -82,7 +82,7 @@ func NewTracker(config Config) *Tracker {
 }
 
 // ReadInterval implements clock.Cluster. Before WaitUntilSynchronized has returned,
-// it reports the local wall clock, which must not be used to stamp writes.
+// it reports the local wall clock, which must not be used to timestamp writes.
 func (t *Tracker) ReadInterval() clock.Interval {
 	if median := t.median.Load(); median != nil {
 		return median.extrapolateTo(t.config.Local.ReadMonotonic())

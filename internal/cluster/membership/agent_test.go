@@ -168,9 +168,9 @@ func TestCacheNamesPeersAndRefusesAnotherCatalog(t *testing.T) {
 	})
 }
 
-func TestSelectOwnerIsBalancedAndMovesOnlyKeysOfDownNode(t *testing.T) {
+func TestSelectCoordinatorIsBalancedAndMovesOnlyKeysOfDownNode(t *testing.T) {
 	view := membershiptest.NewView()
-	require.Empty(t, view.GetSnapshot().SelectOwner(1))
+	require.Empty(t, view.GetSnapshot().SelectCoordinator(1))
 	for index := range 10 {
 		view.SetNode(membershiptest.NewNode(id.Node(fmt.Sprint("n-", index))))
 	}
@@ -179,9 +179,9 @@ func TestSelectOwnerIsBalancedAndMovesOnlyKeysOfDownNode(t *testing.T) {
 	<-changed
 	keyCounts := map[id.Node]int{}
 	for key := range uint64(10_000) {
-		owner := before.SelectOwner(key)
-		keyCounts[owner]++
-		require.Equal(t, owner == "n-3", owner != view.GetSnapshot().SelectOwner(key))
+		coordinator := before.SelectCoordinator(key)
+		keyCounts[coordinator]++
+		require.Equal(t, coordinator == "n-3", coordinator != view.GetSnapshot().SelectCoordinator(key))
 	}
 	for _, node := range before.ListNodes() {
 		require.InDelta(t, 1000, keyCounts[node.Name], 150)

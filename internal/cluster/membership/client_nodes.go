@@ -37,7 +37,7 @@ func (r *Registry) RemoveClientNode(ctx context.Context, name id.Node) error {
 func (a *Agent) removeVanishedClients(ctx context.Context) error {
 	for retry.Sleep(ctx, vanishedClientInterval) == nil {
 		snapshot := a.GetSnapshot()
-		if snapshot.SelectOwner(clientRemoverKey) != a.config.Self.Name {
+		if snapshot.SelectCoordinator(clientRemoverKey) != a.config.Self.Name {
 			continue
 		}
 		for _, node := range snapshot.ListClientNodes() {

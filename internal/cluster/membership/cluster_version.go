@@ -126,7 +126,7 @@ func (a *Agent) maintainClusterVersion(ctx context.Context) error {
 	self := a.config.Self
 	for {
 		changed, snapshot := a.Changed(), a.GetSnapshot()
-		if snapshot.findSupportedVersion(self.MaxClusterVersion) > snapshot.clusterVersion && snapshot.SelectOwner(0) == self.Name {
+		if snapshot.findSupportedVersion(self.MaxClusterVersion) > snapshot.clusterVersion && snapshot.SelectCoordinator(0) == self.Name {
 			if err := a.raiseClusterVersion(ctx); err != nil {
 				return err
 			}

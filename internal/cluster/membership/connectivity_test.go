@@ -20,8 +20,8 @@ import (
 func TestPartlyConnectedNodeStaysUpButOwnsNothing(t *testing.T) {
 	allNodes := []id.Node{"n0", "n1", "n2", "n3", "n4"}
 	for name, test := range map[string]struct {
-		cuts           [][2]id.Node
-		expectedOwners []id.Node
+		cuts                 [][2]id.Node
+		expectedCoordinators []id.Node
 	}{
 		"one node":  {[][2]id.Node{{"n4", "n1"}, {"n4", "n2"}, {"n4", "n3"}}, allNodes[:4]},
 		"one link":  {[][2]id.Node{{"n3", "n4"}}, allNodes[:3]},
@@ -44,26 +44,26 @@ func TestPartlyConnectedNodeStaysUpButOwnsNothing(t *testing.T) {
 					t.Cleanup(func() { require.NoError(t, <-result) })
 					agent = started
 				}
-				requireOwners(t, agent, allNodes)
+				requireCoordinators(t, agent, allNodes)
 				for _, cut := range test.cuts {
 					network.Cut(cut[0], cut[1])
 				}
-				requireOwners(t, agent, test.expectedOwners)
+				requireCoordinators(t, agent, test.expectedCoordinators)
 				network.Heal()
-				requireOwners(t, agent, allNodes)
+				requireCoordinators(t, agent, allNodes)
 			})
 		})
 	}
 }
 
-func requireOwners(t *testing.T, agent *membership.Agent, expected []id.Node) {
+func requireCoordinators(t *testing.T, agent *membership.Agent, expected []id.Node) {
 	time.Sleep(30 * time.Second)
-	var owners []id.Node
+	var coordinators []id.Node
 	for key := range uint64(1000) {
-		owners = append(owners, agent.GetSnapshot().SelectOwner(key))
+		coordinators = append(coordinators, agent.GetSnapshot().SelectCoordinator(key))
 	}
-	slices.Sort(owners)
-	require.Equal(t, expected, slices.Compact(owners))
+	slices.Sort(coordinators)
+	require.Equal(t, expected, slices.Compact(coordinators))
 	require.False(t, slices.ContainsFunc(agent.GetSnapshot().ListNodes(), func(node membership.Node) bool { return !node.Up }))
 }
 
@@ -85,8 +85,8 @@ func TestNodeOwnsNothingWhileItsClockIsUnsynchronized(t *testing.T) {
 			t.Cleanup(func() { require.NoError(t, <-result) })
 			agent = started
 		}
-		requireOwners(t, agent, []id.Node{"n1"})
+		requireCoordinators(t, agent, []id.Node{"n1"})
 		isSynchronized.Store(true)
-		requireOwners(t, agent, []id.Node{"n0", "n1"})
+		requireCoordinators(t, agent, []id.Node{"n0", "n1"})
 	})
 }

@@ -1,7 +1,7 @@
 // Package membership registers nodes in the catalog and tracks which of them are up.
 //
 // Invariants:
-//   - Liveness is a hint. No safety property may depend on Up or on SelectOwner.
+//   - Liveness is a hint. No safety property may depend on Up or on SelectCoordinator.
 //   - The catalog records one boot ID per node name. A process that finds a newer
 //     one stops. A process that runs and reaches the catalog is not replaced.
 //   - A Snapshot is immutable, and the last one stays available without the catalog.
@@ -151,18 +151,18 @@ func (s *Snapshot) ListVoters() []id.Node {
 	return voters
 }
 
-// CanOwnWork reports whether SelectOwner may return the node, if it is a storage node. A call to an owner must end once
+// CanCoordinate reports whether SelectCoordinator may return the node, if it is a storage node. A call to a coordinator must end once
 // that is false, because a partly connected node still answers probes while it waits for others.
-func (n Node) CanOwnWork() bool { return n.Up && !n.IsPartlyConnected }
+func (n Node) CanCoordinate() bool { return n.Up && !n.IsPartlyConnected }
 
-// SelectOwner assigns key to one of the storage nodes that are up and not partly connected, by rendezvous hashing.
+// SelectCoordinator assigns key to one of the storage nodes that are up and not partly connected, by rendezvous hashing.
 // It returns the empty name if no node is up.
-func (s *Snapshot) SelectOwner(key uint64) id.Node {
+func (s *Snapshot) SelectCoordinator(key uint64) id.Node {
 	var owner id.Node
 	var highestScore uint64
 	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), key)
 	for _, node := range s.nodes[:s.storageCount] {
-		if !node.CanOwnWork() {
+		if !node.CanCoordinate() {
 			continue
 		}
 		if score := xxhash.Sum64(append(input, node.Name...)); score >= highestScore {
@@ -173,14 +173,14 @@ func (s *Snapshot) SelectOwner(key uint64) id.Node {
 }
 
 // SelectSpreadOwner assigns the part index of count parts of key, at equal distances in the order of the nodes' names.
-// It falls back to SelectOwner if that node cannot own work.
+// It falls back to SelectCoordinator if that node cannot own work.
 func (s *Snapshot) SelectSpreadOwner(key uint64, index, count int) id.Node {
 	if s.storageCount > 0 {
-		if node := s.nodes[(int(key%uint64(s.storageCount))+index*s.storageCount/count)%s.storageCount]; node.CanOwnWork() {
+		if node := s.nodes[(int(key%uint64(s.storageCount))+index*s.storageCount/count)%s.storageCount]; node.CanCoordinate() {
 			return node.Name
 		}
 	}
-	return s.SelectOwner(key + uint64(index))
+	return s.SelectCoordinator(key + uint64(index))
 }
 
 // Publisher is a View whose owner supplies the snapshots.

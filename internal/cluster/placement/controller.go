@@ -102,7 +102,7 @@ func (c *Controller) Run(ctx context.Context) error {
 }
 
 func (c *Controller) isSelected() bool {
-	return c.config.Members.GetSnapshot().SelectOwner(controllerKey) == c.config.Self
+	return c.config.Members.GetSnapshot().SelectCoordinator(controllerKey) == c.config.Self
 }
 
 var errNotSelected = errors.New("another node controls placement")

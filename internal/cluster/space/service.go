@@ -153,5 +153,5 @@ func selectLedgerNode(members *membership.Snapshot) id.Node {
 			return name
 		}
 	}
-	return members.SelectOwner(0)
+	return members.SelectCoordinator(0)
 }

@@ -163,7 +163,7 @@ func TestNodeAtAddressOfLostVoterReplacesIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, 5, time.Hour)
 	c.killNodes(4)
-	c.eraseDisks(4)
+	c.clearDisks(4)
 	c.settings[4].Name = "n-4-successor"
 	c.startNodes(4)
 	c.waitForVoters(c.listIndexes()...)
@@ -269,7 +269,7 @@ func TestColdStartUsesTheLogOfAMovedVoterThatAloneHasACommit(t *testing.T) {
 	c.killNodes(3, 4)
 	c.createVolume("committed")
 	c.killNodes(0, 1, 2)
-	c.eraseDisks(1, 2)
+	c.clearDisks(1, 2)
 	c.changeAddresses(newAddress)
 	c.startNodes(c.listIndexes()...)
 	c.requireVolumes("committed")

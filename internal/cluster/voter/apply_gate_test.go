@@ -32,7 +32,7 @@ func TestFollowerThatIsKilledDuringALogWriteKeepsItsReplica(t *testing.T) {
 		return strings.Contains(database.String(), "arrives-with-its-commit")
 	})
 	c.killNodes(c.listIndexes()...)
-	c.eraseDisks(followers[1:3]...)
+	c.clearDisks(followers[1:3]...)
 	c.startNodes(c.listIndexes()...)
 	c.requireVolumes("blocks-the-log", "arrives-with-its-commit")
 }

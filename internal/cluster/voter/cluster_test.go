@@ -355,7 +355,7 @@ func (c *testCluster) findLeader() (index int) {
 	return index
 }
 
-func (c *testCluster) eraseDisks(indexes ...int) {
+func (c *testCluster) clearDisks(indexes ...int) {
 	for _, index := range indexes {
 		require.NoError(c.t, os.RemoveAll(c.settings[index].Directory))
 	}
@@ -363,7 +363,7 @@ func (c *testCluster) eraseDisks(indexes ...int) {
 
 // reinstallMachines also erases the markers.
 func (c *testCluster) reinstallMachines(indexes ...int) {
-	c.eraseDisks(indexes...)
+	c.clearDisks(indexes...)
 	for _, index := range indexes {
 		require.NoError(c.t, os.RemoveAll(c.settings[index].MarkerDirectory))
 	}
@@ -377,7 +377,7 @@ func (c *testCluster) copyDisks(indexes ...int) (revert func()) {
 		require.NoError(c.t, os.CopyFS(copies[index], os.DirFS(c.settings[index].Directory)))
 	}
 	return func() {
-		c.eraseDisks(indexes...)
+		c.clearDisks(indexes...)
 		for index, directory := range copies {
 			require.NoError(c.t, os.CopyFS(c.settings[index].Directory, os.DirFS(directory)))
 		}

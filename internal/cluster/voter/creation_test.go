@@ -17,7 +17,7 @@ func TestReinstalledVotersCreateACatalogOnlyOnRequest(t *testing.T) {
 	c.createVolume("original")
 	c.stopObserver()
 	c.killNodes(0, 1, 2)
-	c.eraseDisks(0, 1, 2, 3)
+	c.clearDisks(0, 1, 2, 3)
 	for index := range c.settings {
 		c.settings[index].InitTime = time.Now().Add(-CreationWindow)
 	}

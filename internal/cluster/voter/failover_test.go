@@ -69,7 +69,7 @@ func TestCommitsApplyExactlyOnceUnderRandomFaults(t *testing.T) {
 		targets := random.Perm(5)[:2+random.IntN(4)]
 		c.killNodes(targets...)
 		for _, index := range targets[:2] {
-			if c.eraseDisks(index); random.IntN(3) > 0 {
+			if c.clearDisks(index); random.IntN(3) > 0 {
 				revertDisk[index]()
 			}
 		}

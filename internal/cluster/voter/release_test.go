@@ -38,13 +38,13 @@ func (c *testCluster) releaseReplicas(indexes ...int) {
 
 func TestFormerVotersAndOlderDisksStartNoOlderCatalog(t *testing.T) {
 	t.Parallel()
-	for expectedMessage, eraseFormerVoter := range map[string]func(*testCluster, ...int){
+	for expectedMessage, clearFormerVoter := range map[string]func(*testCluster, ...int){
 		"were voters replaced":     (*testCluster).reinstallMachines,
-		"n-2 has seen a change of": (*testCluster).eraseDisks,
+		"n-2 has seen a change of": (*testCluster).clearDisks,
 	} {
 		t.Run(expectedMessage, func(t *testing.T) {
 			t.Parallel()
-			c := startFormerVoters(t, 0, eraseFormerVoter)
+			c := startFormerVoters(t, 0, clearFormerVoter)
 			c.waitUntilBlockedBy(2)
 			require.Contains(t, c.service.GetStatus(c.ctx).Message, expectedMessage)
 			c.requireUnavailable()

@@ -112,7 +112,7 @@ func TestColdStartIgnoresARefusedAddressUpdateInTheLog(t *testing.T) {
 	updated, _ := c.service.getState().Configuration.findMemberAt(c.settings[1].Address)
 	c.killNodes(c.listIndexes()...)
 	c.appendAddressUpdate(updated.ID, c.settings[2].Address)
-	c.eraseDisks(1, 2) // The others start on their own logs, and thus keep the entry.
+	c.clearDisks(1, 2) // The others start on their own logs, and thus keep the entry.
 	c.startNodes(c.listIndexes()...)
 	c.waitUntilUp(c.listIndexes()...)
 	c.signalNodes(syscall.SIGTERM, c.listIndexes()...) // A graceful stop commits the database.
@@ -120,7 +120,7 @@ func TestColdStartIgnoresARefusedAddressUpdateInTheLog(t *testing.T) {
 		require.Zero(t, c.waitForExit(index))
 	}
 
-	c.eraseDisks(1, 2)
+	c.clearDisks(1, 2)
 	c.changeAddresses(1, 0, newAddress)
 	c.startNodes(c.listIndexes()...)
 	c.waitUntilUp(c.listIndexes()...)
@@ -156,7 +156,7 @@ func TestAddressUpdateAppliesAsFirstEntryAfterCopy(t *testing.T) {
 	c.changeAddresses(newAddress)
 	c.appendAddressUpdate(moved.ID, c.settings[0].Address)
 
-	c.eraseDisks(1, 2)
+	c.clearDisks(1, 2)
 	c.startNodes(c.listIndexes()...)
 	c.waitUntilUp(c.listIndexes()...)
 	c.waitUntilRedundant()

@@ -62,7 +62,7 @@ func TestVotersWithEmptyAndOlderDisksRejoinRunningQuorum(t *testing.T) {
 
 	c.killNodes(restarted...)
 	revertDisk()
-	c.eraseDisks(restarted[1])
+	c.clearDisks(restarted[1])
 	c.startNodes(restarted...)
 	c.waitUntilUp(restarted...)
 
@@ -108,7 +108,7 @@ func TestRestartedMajorityRejoinsRunningMinority(t *testing.T) {
 	restarted := c.listIndexes(c.findLeader())[:3]
 	c.createVolume("committed")
 	c.killNodes(restarted...)
-	c.eraseDisks(restarted[:2]...)
+	c.clearDisks(restarted[:2]...)
 	c.startNodes(restarted...)
 	c.waitUntilUp(c.listIndexes()...)
 	c.requireVolumes("committed")
@@ -148,7 +148,7 @@ func TestDeclareDestroyedReleasesColdStart(t *testing.T) {
 		return c.getNode(3).State == membership.Destroyed && c.getNode(4).State == membership.Destroyed && len(c.service.ListAddresses()) == 4
 	})
 
-	c.eraseDisks(3, 4)
+	c.clearDisks(3, 4)
 	c.startNodes(3, 4)
 	c.waitUntilUp(3, 4)
 	c.waitForVoters(c.listIndexes()...)

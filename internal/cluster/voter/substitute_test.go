@@ -92,7 +92,7 @@ func TestTwoMachinesAreLostWhileAMovedVoterIsReplaced(t *testing.T) {
 				lost := []int{leader, c.listIndexes(0, leader)[0]}
 				survivors := c.listIndexes(lost...)
 				c.killNodes(lost...)
-				c.eraseDisks(lost...)
+				c.clearDisks(lost...)
 				resume()
 				if test.restartsSurvivors {
 					c.killNodes(survivors...)
@@ -123,9 +123,9 @@ func TestTwoOfFourVotersLoseTheirDisks(t *testing.T) {
 	c.killNodes(3)
 	c.createVolume("committed")
 	c.killNodes(0, 1, 2)
-	c.eraseDisks(0, 1)
+	c.clearDisks(0, 1)
 	mountDisk := c.copyDisks(2)
-	c.eraseDisks(2)
+	c.clearDisks(2)
 	c.startNodes(2, 3)
 	c.declareDestroyed(0, 1)
 	c.waitUntilBlockedBy(0, 1, 2) // Node 3 alone lacks the commit.
@@ -196,7 +196,7 @@ func TestColdStartKeepsACommitThatOnlyThePromotedLearnerHolds(t *testing.T) {
 			c.completeLog(0)
 			entry := c.appendConfigurationChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(learner.ID)), Context: promotion})
 			c.appendDeletionOfVolumes(0, entry)
-			c.eraseDisks(erased...)
+			c.clearDisks(erased...)
 
 			c.startNodes(c.listIndexes()...)
 			c.waitUntilUp(c.listIndexes()...)
@@ -299,7 +299,7 @@ func TestCopyForTheOwnerOfAMemberFencesItsSubstituteOnEveryVoter(t *testing.T) {
 	c.signalNodes(syscall.SIGTERM, 1, 2)
 	require.Zero(t, c.waitForExit(1)+c.waitForExit(2))
 	c.startNodes(0, 1, 2)
-	c.eraseDisks(3)
+	c.clearDisks(3)
 	c.startObserver()
 	c.waitUntilUp(0, 1, 2)
 	require.Equal(t, http.StatusMisdirectedRequest, c.postAs(substitute, c.settings[c.findLeader()].Address, "/raft"))

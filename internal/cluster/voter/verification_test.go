@@ -187,7 +187,7 @@ func TestVotersWithoutTheirDisksCreateNoSecondCatalog(t *testing.T) {
 	c.stopObserver()
 	c.killNodes(0, 1, 2)
 	mountDisks := c.copyDisks(0, 1, 2)
-	c.eraseDisks(0, 1, 2, 3)
+	c.clearDisks(0, 1, 2, 3)
 	c.reinstallMachines(3)
 	c.startObserver()
 	c.startNodes(0, 1, 2)

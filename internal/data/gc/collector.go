@@ -148,9 +148,9 @@ func (c *Collector) Collect(ctx context.Context, identifier RequestID) (report R
 	}
 	key := uint64(coordinatorKey)
 	err = retry.UntilSuccess(ctx, func() error {
-		coordinator := c.config.Members.GetSnapshot().SelectOwner(key)
+		coordinator := c.config.Members.GetSnapshot().SelectCoordinator(key)
 		cause := fmt.Errorf("%w: coordinator %q is down, has restarted or cannot reach all other nodes", errInterrupted, coordinator)
-		ctx, cancel := membership.BindToNode(ctx, c.config.Members, coordinator, membership.Node.CanOwnWork, cause)
+		ctx, cancel := membership.BindToNode(ctx, c.config.Members, coordinator, membership.Node.CanCoordinate, cause)
 		defer cancel(nil)
 		report, err = callNode[Report](ctx, c.config, coordinator, collectMethod, identifier)
 		if errors.Is(err, transport.ErrUnreachable) { // A node that accepts no connection can stay up.

@@ -128,7 +128,7 @@ func TestCollectSurvivesNodeLossDuringMark(t *testing.T) {
 				f.createVolume(image)
 			}
 			f.putBlocks(garbage)
-			coordinator := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
+			coordinator := f.Members.GetSnapshot().SelectCoordinator(coordinatorKey)
 			others := slices.DeleteFunc(f.ListNodes(), func(node *pooltest.Node) bool { return node.Name == coordinator })
 			target := map[string]id.Node{"coordinator": coordinator, "worker": others[1].Name}[role]
 
@@ -199,7 +199,7 @@ func TestAutomaticCyclesCollectGarbage(t *testing.T) {
 	f := newFixture(t)
 	blocks := f.generateBlocks(20)
 	f.createVolume(blocks)
-	running := f.getCollector(f.Members.GetSnapshot().SelectOwner(coordinatorKey)).coordinator
+	running := f.getCollector(f.Members.GetSnapshot().SelectCoordinator(coordinatorKey)).coordinator
 	config := *running.config
 	config.Interval = 10 * time.Millisecond
 	running.config = &config

@@ -88,7 +88,7 @@ func (c *coordinator) countRequest() uint64 {
 func (c *coordinator) runAutomaticCycles(ctx context.Context) {
 	for delay := c.getCheckInterval(); retry.Sleep(ctx, delay) == nil; {
 		delay = c.getCheckInterval()
-		if c.config.Members.GetSnapshot().SelectOwner(coordinatorKey) != c.config.Self {
+		if c.config.Members.GetSnapshot().SelectCoordinator(coordinatorKey) != c.config.Self {
 			c.waitStartTime = time.Time{}
 			continue
 		}
@@ -142,7 +142,7 @@ func (c *coordinator) hasOtherCoordinator(ctx context.Context) bool {
 	var isFound atomic.Bool
 	var calls sync.WaitGroup
 	for _, node := range c.config.Members.GetSnapshot().ListNodes() {
-		if node.Name != c.config.Self && node.CanOwnWork() {
+		if node.Name != c.config.Self && node.CanCoordinate() {
 			calls.Go(func() {
 				if isRunning, err := callNode[bool](ctx, c.config, node.Name, isRunningMethod, struct{}{}); err == nil && isRunning {
 					isFound.Store(true)

@@ -145,7 +145,7 @@ func (c *cycle) raiseFloor(ctx context.Context) error {
 }
 
 func (c *cycle) readRoots(ctx context.Context) error {
-	c.advanceHolds(ctx)
+	c.advanceGCHolds(ctx)
 	if c.passes.isFirstPass() {
 		c.startTime = time.Now()
 	}

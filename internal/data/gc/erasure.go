@@ -14,8 +14,8 @@ import (
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
-// maxHoldPublishCount exceeds one, because a writer learns the generation only from the first publish.
-const maxHoldPublishCount = 3
+// maxGCHoldPublishCount exceeds one, because a writer learns the generation only from the first publish.
+const maxGCHoldPublishCount = 3
 
 // maxErasureRoundCount bounds the sweeps of one erasure. Two suffice unless repair is running.
 const maxErasureRoundCount = 6
@@ -37,17 +37,17 @@ func (c *cycle) readErasureRequests(ctx context.Context) (err error) {
 	return err
 }
 
-// holdPublishTimeout bounds the wait for a blocked writer, whose hold then limits the sweep.
-const holdPublishTimeout = time.Minute
+// gcHoldPublishTimeout bounds the wait for a blocked writer, whose hold then limits the sweep.
+const gcHoldPublishTimeout = time.Minute
 
-// advanceHolds publishes the logs whose GC holds would keep recent garbage for one more cycle. inspectRoots reports a hold that remains.
-func (c *cycle) advanceHolds(ctx context.Context) {
+// advanceGCHolds publishes the logs whose GC holds would keep recent garbage for one more cycle. inspectRoots reports a hold that remains.
+func (c *cycle) advanceGCHolds(ctx context.Context) {
 	if len(c.erasure.requests) == 0 || c.config.PublishDirectWrites == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, holdPublishTimeout)
+	ctx, cancel := context.WithTimeout(ctx, gcHoldPublishTimeout)
 	defer cancel()
-	for range maxHoldPublishCount {
+	for range maxGCHoldPublishCount {
 		volumes, err := c.config.Catalog.ListVolumes(ctx)
 		if err != nil || (catalog.Roots{Volumes: volumes}).GetSweepLimit(c.report.Generation) == c.report.Generation {
 			return

@@ -70,7 +70,7 @@ func TestCycleCompletesAlthoughItsCoordinatorCrashesEveryTenMinutes(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newProgressFixture(t, interval, pageDelay)
-				preferred := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
+				preferred := f.Members.GetSnapshot().SelectCoordinator(coordinatorKey)
 				var request errgroup.Group
 				if interval < 0 {
 					client := f.ListNodes()[slices.IndexFunc(f.ListNodes(), func(node *pooltest.Node) bool { return node.Name != preferred })]

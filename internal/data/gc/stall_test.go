@@ -39,7 +39,7 @@ func TestCollectionCompletesWithAStalledDiskOnItsCoordinator(t *testing.T) {
 			}))
 		}})
 		f.putBlocks(f.generateBlocks(100))
-		coordinator := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
+		coordinator := f.Members.GetSnapshot().SelectCoordinator(coordinatorKey)
 		stalledNode.Store(coordinator)
 		time.AfterFunc(time.Minute, func() {
 			f.Members.UpdateNode(coordinator, func(node *membership.Node) { node.StoreFailedSince = time.Now() })
@@ -52,7 +52,7 @@ func TestCollectionCompletesWhileItsCoordinatorIsUpButUnreachable(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putBlocks(f.generateBlocks(100))
-		coordinator := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
+		coordinator := f.Members.GetSnapshot().SelectCoordinator(coordinatorKey)
 		f.GetNode(coordinator).Endpoint.Close()
 		f.requireCollectionWithout(coordinator)
 	})

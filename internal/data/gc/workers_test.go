@@ -37,7 +37,7 @@ func TestCollectionLeavesACoordinatorThatBecomesPartlyConnected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.createVolume(f.generateBlocks(50))
-		coordinator := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
+		coordinator := f.Members.GetSnapshot().SelectCoordinator(coordinatorKey)
 		peers := slices.DeleteFunc([]id.Node{"n0", "n1", "n2", "n3", "n4"}, func(name id.Node) bool { return name == coordinator })
 		for _, peer := range peers[1:] {
 			f.Network.Cut(coordinator, peer)
@@ -98,7 +98,7 @@ func TestAutomaticCycleCompletesWhileThePreferredCoordinatorFlaps(t *testing.T) 
 				blocks, garbage := f.generateBlocks(20), f.generateBlocks(20)
 				f.createVolume(blocks)
 				f.putBlocks(garbage)
-				preferred := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
+				preferred := f.Members.GetSnapshot().SelectCoordinator(coordinatorKey)
 				for range 20 {
 					time.Sleep(flapInterval)
 					f.Members.UpdateNode(preferred, toggleFault)
@@ -119,7 +119,7 @@ func TestAutomaticCycleReplacesTheHungCycleOfASubstitute(t *testing.T) {
 		f.createVolume(blocks)
 		f.putBlocks(garbage)
 		name := id.Node("n0")
-		if f.Members.GetSnapshot().SelectOwner(coordinatorKey) == name {
+		if f.Members.GetSnapshot().SelectCoordinator(coordinatorKey) == name {
 			name = "n1"
 		}
 		substitute := f.getCollector(name).coordinator

@@ -138,7 +138,7 @@ func (s *Service) maintainBaseline(ctx context.Context) error {
 	var renewalTime time.Time
 	for retry.Sleep(ctx, baselinePollInterval) == nil {
 		current, losses := s.backlog.getView(), s.diskLosses.getSet()
-		if current == nil || current.members.SelectOwner(resolverKey) != s.self || current.members.GetClusterVersion() < version.Cluster3 ||
+		if current == nil || current.members.SelectCoordinator(resolverKey) != s.self || current.members.GetClusterVersion() < version.Cluster3 ||
 			len(losses.nodes) > 0 || current.table.CountFormerHolders() > 0 || slices.ContainsFunc(current.nodes, holder.isDown) ||
 			s.config.Store.GetUsage().BlockCount < s.config.BaselineBlockCount {
 			continue

@@ -312,7 +312,7 @@ func TestCrashDuringACheckDoesNotRepeatIt(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newBaselineFixture(t, pooltest.ClusterOptions{}, 1000)
-		resolver := f.Members.GetSnapshot().SelectOwner(resolverKey)
+		resolver := f.Members.GetSnapshot().SelectCoordinator(resolverKey)
 		others := slices.DeleteFunc([]id.Node{"n0", "n1", "n2", "n3", "n4"}, func(name id.Node) bool { return name == resolver })
 		var checkCount atomic.Int32
 		f.getService(resolver).config.PublishDirectWrites = func(context.Context) error { // It precedes each check.

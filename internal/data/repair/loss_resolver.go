@@ -27,7 +27,7 @@ func (s *Service) resolveDiskLosses(ctx context.Context) error {
 	for startTime := time.Now(); ctx.Err() == nil; {
 		membersChanged := s.config.Members.Changed()
 		members := s.config.Members.GetSnapshot()
-		if (len(s.diskLosses.getSet().nodes) > 0 || s.getDamage().needsAnotherWalk()) && members.SelectOwner(resolverKey) == s.self {
+		if (len(s.diskLosses.getSet().nodes) > 0 || s.getDamage().needsAnotherWalk()) && members.SelectCoordinator(resolverKey) == s.self {
 			if err := s.resolveIfRepaired(ctx); err != nil && ctx.Err() == nil {
 				s.config.Logger.Warn("the check for lost blocks failed and will be retried", "error", err)
 			}

@@ -17,7 +17,7 @@ func TestWalkLeavesAWorkerThatBecomesPartlyConnected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, pooltest.ClusterOptions{})
 		f.createVolume()
-		worker := f.Members.GetSnapshot().SelectOwner(0)
+		worker := f.Members.GetSnapshot().SelectCoordinator(0)
 		var peers []id.Node
 		for _, node := range f.ListNodes() {
 			peers = append(peers, node.Name)

@@ -81,7 +81,7 @@ func (s *Service) driveRecount(ctx context.Context) error {
 			}
 			continue
 		}
-		if members.SelectOwner(resolverKey) == s.self {
+		if members.SelectCoordinator(resolverKey) == s.self {
 			if err := s.advanceRecount(ctx, stage); err != nil && ctx.Err() == nil {
 				s.config.Logger.Warn("the recount of copies failed and will be retried", "error", err)
 			}

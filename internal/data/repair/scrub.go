@@ -254,10 +254,10 @@ func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootR
 	_, root.SkipsSources = c.timedOutVolumes.Load(root.Volume)
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		members := c.config.Members.GetSnapshot()
-		worker := cmp.Or(members.SelectOwner(shard), c.self)
+		worker := cmp.Or(members.SelectCoordinator(shard), c.self)
 		shard++ // A retry selects anew, because a worker that is cut off or stalled can stay up.
 		err = runWalk(ctx, members.CountNodes(), func() (err error) {
-			ctx, cancel := membership.BindToNode(ctx, c.config.Members, worker, membership.Node.CanOwnWork, errNodeDown)
+			ctx, cancel := membership.BindToNode(ctx, c.config.Members, worker, membership.Node.CanCoordinate, errNodeDown)
 			defer cancel(nil)
 			result, err = callWhileStoreIsUp[rootScrubResult](ctx, c.Service, worker, scrubRootMethod, root)
 			return err

@@ -148,7 +148,7 @@ func TestScrubCompletesWithoutANodeThatIsUpButUnreachable(t *testing.T) {
 		f, _ := newSinglePartitionFixture(t)
 		_, blocks := f.createVolume()
 		f.deleteAllCopies(blocks[0].Hash)
-		worker, requester := f.Members.GetSnapshot().SelectOwner(0), id.Node("n0")
+		worker, requester := f.Members.GetSnapshot().SelectCoordinator(0), id.Node("n0")
 		if worker == requester {
 			requester = "n1"
 		}

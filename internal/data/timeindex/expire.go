@@ -6,7 +6,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 )
 
-// expireRange replaces the records stamped after expired.From and through expired.To with
+// expireRange replaces the records timestamped after expired.From and through expired.To with
 // one restore to the state that they produce. It costs one bounded replay and two paths of the timeline.
 func (d *draft) expireRange(ctx context.Context, expired clock.OpenInterval) error {
 	// The data of the states before the horizon may have been collected.
@@ -30,7 +30,7 @@ func (d *draft) expireRange(ctx context.Context, expired clock.OpenInterval) err
 	if err := view.flushTail(ctx, d.editor); err != nil {
 		return err
 	}
-	// Entries that are stamped before expired.To may still be in the log, so the last time must not rise.
+	// Entries that are timestamped before expired.To may still be in the log, so the last time must not rise.
 	total := d.root.timeline.summarize()
 	restore := record{kind: recordRestore, time: min(expired.To, total.lastTime), checkpoint: &view.checkpoint}
 	if d.root.timeline, err = d.replaceRecords(ctx, d.root.timeline, start, end, []record{restore}); err != nil {

@@ -128,7 +128,7 @@ func (c *timelineCursor) peekPart() timelinePart {
 
 func (c *timelineCursor) dropPart() { c.parts = c.parts[:len(c.parts)-1] }
 
-// hasSameRecords compares the records stamped within times. It reads no subtree that both timelines have at the same position.
+// hasSameRecords compares the records timestamped within times. It reads no subtree that both timelines have at the same position.
 func (r pageReader) hasSameRecords(ctx context.Context, a, b timelineNode, times clock.Interval) (bool, error) {
 	left, right := &timelineCursor{times: times}, &timelineCursor{times: times}
 	left.pushNode(a)

@@ -27,8 +27,8 @@ type editMode int
 const (
 	// modeOverlay stores every edit. A zero extent then shadows the lower levels.
 	modeOverlay editMode = iota
-	// modeErase stores non-zero edits, and leaves a gap where an edit is zero.
-	modeErase
+	// modeRemove stores non-zero edits, and leaves a gap where an edit is zero.
+	modeRemove
 	// modeSubtract removes the blocks whose hash equals that of an edit.
 	modeSubtract
 )
@@ -95,7 +95,7 @@ func combineExtents(output, existing, edits []extent, mode editMode) []extent {
 			existing = existing[1:]
 		}
 		position = edit.end
-		if mode == modeOverlay || mode == modeErase && !edit.isZero() {
+		if mode == modeOverlay || mode == modeRemove && !edit.isZero() {
 			output = appendCoalesced(output, edit.span, edit)
 		}
 	}

@@ -108,7 +108,7 @@ func (x *Index) HasHeldData() bool { return x.state.Load().root.hasHeldData }
 // GetView returns the newest committed state.
 func (x *Index) GetView() *View { return x.state.Load().view }
 
-// GetViewAt returns the state after all committed entries stamped at or before
+// GetViewAt returns the state after all committed entries timestamped at or before
 // instant, or ErrBeforeHorizon if that instant was trimmed.
 func (x *Index) GetViewAt(ctx context.Context, instant clock.Timestamp) (*View, error) {
 	state := x.state.Load()

@@ -80,7 +80,7 @@ func (s *Store) runMergeJob(ctx context.Context, e editor, state *indexState, bu
 		uint64(len(job.movedFromTop)) < maxMovedFactor*s.geometry.topCapacity {
 		step := job.mergeWindow
 		if job.levels[0].hasLongZero {
-			step = job.eraseLongZeros
+			step = job.applyLongZeros
 		}
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -116,7 +116,7 @@ func (j *mergeJob) mergeWindow(ctx context.Context) error {
 	}
 	j.movedFromTop = overlayExtents(j.movedFromTop, appendClipped(nil, layers[0], window))
 	j.cursors[source] = window.end % maxBlockIndex
-	return j.eraseRanges(ctx, j.levels[:target], []extent{{span: window}})
+	return j.removeRanges(ctx, j.levels[:target], []extent{{span: window}})
 }
 
 // storeExtents writes extents to the target level. Long contiguous ranges go to
@@ -125,14 +125,14 @@ func (j *mergeJob) storeExtents(ctx context.Context, target int, extents []exten
 	if target != baseLevel {
 		var scattered, ranges []extent
 		extents, scattered, ranges = splitContiguous(extents, j.store.geometry.bypassLength)
-		if err := j.eraseRanges(ctx, j.levels[target:baseLevel], ranges); err != nil {
+		if err := j.removeRanges(ctx, j.levels[target:baseLevel], ranges); err != nil {
 			return err
 		}
 		if j.levels[target], err = j.editRun(ctx, j.levels[target], scattered, modeOverlay); err != nil {
 			return err
 		}
 	}
-	j.levels[baseLevel], err = j.editRun(ctx, j.levels[baseLevel], extents, modeErase)
+	j.levels[baseLevel], err = j.editRun(ctx, j.levels[baseLevel], extents, modeRemove)
 	return err
 }
 
@@ -156,9 +156,9 @@ func splitContiguous(extents []extent, minLength uint64) (contiguous, scattered,
 	return contiguous, scattered, ranges
 }
 
-// eraseLongZeros removes some of the long zero extents of level 0, and all that
+// applyLongZeros removes some of the long zero extents of level 0, and all that
 // they shadow. A large discard thereby frees index pages without further writes.
-func (j *mergeJob) eraseLongZeros(ctx context.Context) (err error) {
+func (j *mergeJob) applyLongZeros(ctx context.Context) (err error) {
 	refs := []runRef{j.levels[0]}
 	for len(refs) > 0 && refs[0].height > 0 {
 		if refs, err = j.readChildren(ctx, refs[:1]); err != nil {
@@ -176,13 +176,13 @@ func (j *mergeJob) eraseLongZeros(ctx context.Context) (err error) {
 	}
 	zeros = slices.Clone(zeros[:min(len(zeros), j.leafLimit)])
 	j.movedFromTop = overlayExtents(j.movedFromTop, zeros)
-	return j.eraseRanges(ctx, j.levels[:], zeros)
+	return j.removeRanges(ctx, j.levels[:], zeros)
 }
 
-// eraseRanges replaces each of runs with one that maps no block of zeros.
-func (j *mergeJob) eraseRanges(ctx context.Context, runs []runRef, zeros []extent) (err error) {
+// removeRanges replaces each of runs with one that maps no block of zeros.
+func (j *mergeJob) removeRanges(ctx context.Context, runs []runRef, zeros []extent) (err error) {
 	for level, run := range runs {
-		if runs[level], err = j.editRun(ctx, run, selectOverlapping(zeros, run.span), modeErase); err != nil {
+		if runs[level], err = j.editRun(ctx, run, selectOverlapping(zeros, run.span), modeRemove); err != nil {
 			return err
 		}
 	}

@@ -197,8 +197,8 @@ func (m *model) expireRange(t *rapid.T) {
 		}
 	}
 	if len(earlier)+len(later) < len(m.steps) {
-		stamp := Entry{Time: min(to, lastTime)}
-		m.steps = slices.Concat(earlier, []modelStep{{Entry: stamp, sizeBytes: sizeBytes}, {Entry: stamp, image: image}}, later)
+		timestamp := Entry{Time: min(to, lastTime)}
+		m.steps = slices.Concat(earlier, []modelStep{{Entry: timestamp, sizeBytes: sizeBytes}, {Entry: timestamp, image: image}}, later)
 	}
 	m.publishWithAnyReserve(Change{Expire: clock.OpenInterval{From: from, To: to}})
 	for _, bound := range []clock.Timestamp{max(from, m.horizon), max(to, m.horizon)} {

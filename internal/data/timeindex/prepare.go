@@ -74,7 +74,7 @@ func (x *Index) Prepare(ctx context.Context, change Change) (*Update, error) {
 	return update, nil
 }
 
-// convertEntries validates entries, which follow a record stamped lastTime.
+// convertEntries validates entries, which follow a record timestamped lastTime.
 func convertEntries(entries []Entry, lastTime clock.Timestamp) ([]record, error) {
 	records := make([]record, len(entries))
 	for i := range entries {
@@ -99,7 +99,7 @@ func convertEntries(entries []Entry, lastTime clock.Timestamp) ([]record, error)
 	return records, nil
 }
 
-// convertEvents validates events, which follow an event stamped lastTime.
+// convertEvents validates events, which follow an event timestamped lastTime.
 func convertEvents(events []Event, lastTime clock.Timestamp) ([]record, error) {
 	records := make([]record, len(events))
 	for i, event := range events {

@@ -77,7 +77,7 @@ func (r pageReader) traverseSelection(ctx context.Context, selected selection, v
 	return nil
 }
 
-// findCheckpoint returns the last checkpoint in node stamped at or before
+// findCheckpoint returns the last checkpoint in node timestamped at or before
 // instant and the position after it, or nil and 0. It descends at most two paths.
 func (r pageReader) findCheckpoint(ctx context.Context, node timelineNode, instant clock.Timestamp) (*checkpoint, uint64, error) {
 	position := node.summarize().recordCount
@@ -103,7 +103,7 @@ func (r pageReader) findCheckpoint(ctx context.Context, node timelineNode, insta
 	return nil, 0, nil
 }
 
-// countRecordsThrough returns the number of records stamped at or before
+// countRecordsThrough returns the number of records timestamped at or before
 // instant, and the time of the next record, or the largest time if there is none.
 func (r pageReader) countRecordsThrough(ctx context.Context, timeline timelineNode, instant clock.Timestamp) (count uint64, next clock.Timestamp, err error) {
 	next = math.MaxInt64
@@ -135,7 +135,7 @@ func (r pageReader) aggregateTimeline(ctx context.Context, timeline timelineNode
 }
 
 // replayTimeline returns the view that results from applying to base the
-// records of root from position start that are stamped at or before instant.
+// records of root from position start that are timestamped at or before instant.
 func (r pageReader) replayTimeline(ctx context.Context, root *rootPage, base *checkpoint, start uint64, instant clock.Timestamp) (*View, error) {
 	view, err := r.readCheckpointView(ctx, base)
 	if err != nil {
@@ -177,7 +177,7 @@ func (r pageReader) findReplayStart(ctx context.Context, root *rootPage, instant
 	return base, start, err
 }
 
-// readViewAt returns the state after all records stamped at or before instant.
+// readViewAt returns the state after all records timestamped at or before instant.
 func (r pageReader) readViewAt(ctx context.Context, root *rootPage, instant clock.Timestamp) (*View, error) {
 	base, start, err := r.findReplayStart(ctx, root, instant)
 	if err != nil {

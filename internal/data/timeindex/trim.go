@@ -6,7 +6,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 )
 
-// hasExpiredRecords reports whether a record is stamped at or before horizon
+// hasExpiredRecords reports whether a record is timestamped at or before horizon
 // that no earlier trim has seen expired. Such a record is part of the state at the horizon.
 func (r *rootPage) hasExpiredRecords(horizon clock.Timestamp) bool {
 	total := r.timeline.summarize()

@@ -113,7 +113,7 @@ func (v *View) removeLongZeros(ranges []extent, window span) []extent {
 			}
 		}
 		if len(zeros) > 0 {
-			ranges = combineExtents(nil, ranges, zeros, modeErase)
+			ranges = combineExtents(nil, ranges, zeros, modeRemove)
 		}
 	}
 	return ranges

@@ -43,7 +43,7 @@ type ClientConfig struct {
 	Endpoint *transport.Endpoint
 	Catalog  *catalog.Catalog
 	Members  membership.View
-	// Clock is the one that stamps the requests.
+	// Clock is the one that timestamps the requests.
 	Clock      clock.Tracker
 	Policy     SendPolicy
 	Logger     *slog.Logger

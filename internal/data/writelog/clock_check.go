@@ -15,9 +15,9 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
-// The clocks of a paused virtual machine stand still, so its stamps are too early until it next hears the voters.
+// The clocks of a paused virtual machine stand still, so its timestamps are too early until it next hears the voters.
 // Members therefore refuse an append that arrives after its deadline, and a reply counts only if its time fits the writer's.
-// A node that suspects a step confirms no stamp, because it may have been paused together with the others.
+// A node that suspects a step confirms no timestamp, because it may have been paused together with the others.
 // A stall looks the same. After either, the Writer checks its clock with the voters, and sends the batch again.
 const (
 	// maxClockDifference is the accuracy of cluster time, which follows smaller corrections without a step.
@@ -28,15 +28,15 @@ const (
 	expiredDeadline clock.Timestamp = 1
 )
 
-// Stamp is a reading of ClientConfig.Clock that followed the step LastStep.
-type Stamp struct {
+// ClockReading is a reading of ClientConfig.Clock that followed the step LastStep.
+type ClockReading struct {
 	Time     clock.Timestamp
 	LastStep clock.StepNumber
 }
 
-// checksStamps reports whether members check the clock that has stamped the requests appended from now on.
-func (c *Client) checksStamps() bool {
-	return c.members.GetSnapshot().GetClusterVersion() >= version.Cluster3 && !defect.IsEnabled(defect.SkipStampCheck)
+// checksTimestamps reports whether members check the clock that has timestamped the requests appended from now on.
+func (c *Client) checksTimestamps() bool {
+	return c.members.GetSnapshot().GetClusterVersion() >= version.Cluster3 && !defect.IsEnabled(defect.SkipTimestampCheck)
 }
 
 // appendRequest is the encoding of a batch at one time.
@@ -46,17 +46,17 @@ type appendRequest struct {
 	sentAt clock.Timestamp
 }
 
-// encodeRequestLocked gives sent a new deadline, unless its stamps are checked.
+// encodeRequestLocked gives sent a new deadline, unless its timestamps are checked.
 func (w *Writer) encodeRequestLocked(sent *batch) appendRequest {
 	durable := position{w.segment.id, w.queue.durable}
-	if sent.getEnd() <= w.checkedEnd || !w.client.checksStamps() {
+	if sent.getEnd() <= w.checkedEnd || !w.client.checksTimestamps() {
 		return appendRequest{parts: sent.encodeRequest(durable, 0)}
 	}
 	now := w.client.clock.ReadInterval()
 	// The hedge delay keeps a congested network from causing a second send of every batch.
 	deadline := now.Latest.Add(max(maxClockDifference, w.client.trackers[sent.getKind()].GetHedgeDelay()))
-	// The clock that took the stamps may be wrong, or was not this one. A confirmation lists its step before it ends the suspicion.
-	if w.client.clock.SuspectsStep() || len(w.client.clock.ListSteps(sent.firstStamp.LastStep)) > 0 {
+	// The clock that took the timestamps may be wrong, or was not this one. A confirmation lists its step before it ends the suspicion.
+	if w.client.clock.SuspectsStep() || len(w.client.clock.ListSteps(sent.firstTimestamp.LastStep)) > 0 {
 		deadline = expiredDeadline
 	}
 	return appendRequest{parts: sent.encodeRequest(durable, deadline), sentAt: now.Earliest}
@@ -71,7 +71,7 @@ func (c *Client) checkMemberTime(memberTime clock.Interval, sentAt clock.Timesta
 	return nil
 }
 
-// runClockChecks accounts for the stamps of the queued records whenever a member has contradicted the clock, until ctx ends.
+// runClockChecks accounts for the timestamps of the queued records whenever a member has contradicted the clock, until ctx ends.
 func (w *Writer) runClockChecks(ctx context.Context) {
 	for notify.Wait(ctx, w.wakeClockCheck) == nil {
 		var end id.Sequence
@@ -79,7 +79,7 @@ func (w *Writer) runClockChecks(ctx context.Context) {
 			w.mutex.Lock()
 			end = w.queue.next
 			w.mutex.Unlock()
-			return w.checkStamps(ctx)
+			return w.checkTimestamps(ctx)
 		})
 		if err != nil {
 			return
@@ -90,21 +90,21 @@ func (w *Writer) runClockChecks(ctx context.Context) {
 	}
 }
 
-// checkStamps makes the volume refuse the instants that the records appended so far misorder.
-func (w *Writer) checkStamps(ctx context.Context) error {
-	if _, err := clock.ReadConfirmed(ctx, w.client.clock); err != nil || w.callbacks.RecordStaleStamps == nil {
+// checkTimestamps makes the volume refuse the instants that the records appended so far misorder.
+func (w *Writer) checkTimestamps(ctx context.Context) error {
+	if _, err := clock.ReadConfirmed(ctx, w.client.clock); err != nil || w.callbacks.RecordStaleTimestamps == nil {
 		return err
 	}
-	return w.callbacks.RecordStaleStamps(ctx)
+	return w.callbacks.RecordStaleTimestamps(ctx)
 }
 
-// checkStampsBeforeClose must precede the Writer's close of its active or previous segment, which no recovery seals afterwards.
-func (w *Writer) checkStampsBeforeClose(ctx context.Context) error {
-	if !w.client.checksStamps() {
+// checkTimestampsBeforeClose must precede the Writer's close of its active or previous segment, which no recovery seals afterwards.
+func (w *Writer) checkTimestampsBeforeClose(ctx context.Context) error {
+	if !w.client.checksTimestamps() {
 		return nil
 	}
 	return retry.UntilSuccess(ctx, func() error {
-		err := w.checkStamps(ctx)
+		err := w.checkTimestamps(ctx)
 		if errors.Is(err, catalog.ErrNotFound) {
 			return retry.Permanent(fmt.Errorf("%w: %w", ErrFenced, err))
 		}

@@ -41,7 +41,7 @@ func TestWriterWithAWrongClockIsCheckedBeforeItsAcknowledgement(t *testing.T) {
 	}
 }
 
-func TestStampOfMachinesThatWerePausedTogetherIsChecked(t *testing.T) {
+func TestTimestampOfMachinesThatWerePausedTogetherIsChecked(t *testing.T) {
 	for _, corrected := range [][]id.Node{{"node0"}, {"node1", "node2", "node3"}} {
 		runWithNodeClocks(t, func(t *testing.T, f *fixture) {
 			const writerNode = "node0"
@@ -59,12 +59,12 @@ func TestStampOfMachinesThatWerePausedTogetherIsChecked(t *testing.T) {
 	}
 }
 
-func TestStampThatPrecededACorrectionIsChecked(t *testing.T) {
+func TestTimestampThatPrecededACorrectionIsChecked(t *testing.T) {
 	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
 		writer := f.openWriter("node0")
 		f.getClock("node0").StandStill(time.Minute)
 		require.NoError(t, f.getClock("node0").ConfirmThrough(f.ctx, 0))
-		sequence := writer.AppendStamped(scheduling.ClassForeground, writelog.Stamp{}, []byte("a"))
+		sequence := writer.AppendTimestamped(scheduling.ClassForeground, writelog.ClockReading{}, []byte("a"))
 		writer.Dispatch()
 		writer.waitUntilDurable(sequence)
 		require.Positive(t, writer.checkCount.Load())

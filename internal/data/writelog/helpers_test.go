@@ -148,7 +148,7 @@ func (f *fixture) openWriter(node id.Node) *testWriter {
 		OnDurable:       func(through id.Sequence) { assert.Less(f.t, w.durable.Swap(uint64(through)), uint64(through)) },
 		OnFenced:        func(err error) { assert.Nil(f.t, w.fenceErr.Swap(&err)) },
 		OnDestageNeeded: func() { w.destageCount.Add(1) },
-		RecordStaleStamps: func(context.Context) error {
+		RecordStaleTimestamps: func(context.Context) error {
 			if w.isCheckFailing.Load() {
 				return errors.New("the catalog is unreachable")
 			}

@@ -47,13 +47,13 @@ func TestMisdirectedMembersAreFoundByTheirBootIDs(t *testing.T) {
 				f.RestartNode(holder)
 			}
 		},
-		"two erased holders": func(f *fixture, holders []id.Node) { f.eraseNodes(holders[0], holders[2]) },
+		"two erased holders": func(f *fixture, holders []id.Node) { f.clearNodes(holders[0], holders[2]) },
 		"closed segment": func(f *fixture, holders []id.Node) {
-			f.eraseNodes(holders[1])
+			f.clearNodes(holders[1])
 			f.updateVolume(func(volume *catalog.Volume) { volume.Segments[0].Closed, volume.Segments[0].End = true, 2 })
 		},
 		"salvage": func(f *fixture, holders []id.Node) {
-			f.eraseNodes(holders[1])
+			f.clearNodes(holders[1])
 			_, err := f.GetNode(holders[0]).Client.Salvage(f.ctx, f.raiseEpoch(), func(*catalog.Volume) {})
 			require.NoError(f.t, err)
 		},
@@ -69,7 +69,7 @@ func TestMisdirectedMembersAreFoundByTheirBootIDs(t *testing.T) {
 
 func TestMisdirectedLogIsLostWithAllItsHolders(t *testing.T) {
 	runWithMisdirectedLog(t, func(t *testing.T, f *fixture, holders []id.Node, other id.Node) {
-		f.eraseNodes(holders...)
+		f.clearNodes(holders...)
 		_, err := f.GetNode(other).Client.Recover(f.ctx, f.raiseEpoch())
 		require.ErrorIs(t, err, writelog.ErrDataLost)
 	})
@@ -88,7 +88,7 @@ func TestMisdirectedLogWaitsForAHolderThatHasRestartedAndIsDown(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithMisdirectedLog(t, func(t *testing.T, f *fixture, holders []id.Node, other id.Node) {
-				f.eraseNodes(holders[1:]...)
+				f.clearNodes(holders[1:]...)
 				f.RestartNode(holders[0])
 				disk := f.CrashNode(holders[0])
 				f.Members.SetUp(holders[0], false)
@@ -114,13 +114,13 @@ func TestLossOfAVerifiedSegmentIsReportedWhileAnotherNodeIsDown(t *testing.T) {
 		writer := f.openWriter("node0")
 		writer.writeEach("a")
 		writer.Abort()
-		f.eraseNodes(f.listMembers()...)
+		f.clearNodes(f.listMembers()...)
 		_, err := f.GetNode("node0").Client.Recover(f.ctx, f.raiseEpoch())
 		require.ErrorIs(t, err, writelog.ErrDataLost)
 	})
 }
 
-func (f *fixture) eraseNodes(names ...id.Node) {
+func (f *fixture) clearNodes(names ...id.Node) {
 	for _, name := range names {
 		f.CrashNode(name)
 		f.StartNode(name, vfs.NewCrashableMem())

@@ -14,8 +14,8 @@ import (
 	"github.com/varve-storage/varve/internal/base/retry"
 )
 
-// A member that was paused together with a writer, or is its own, accepts stamps that are too early. So each member stores
-// its pauses in the catalog, at the latest before it answers a seal. A record's stamp is verified if a complete reply
+// A member that was paused together with a writer, or is its own, accepts timestamps that are too early. So each member stores
+// its pauses in the catalog, at the latest before it answers a seal. A record's timestamp is verified if a complete reply
 // of a member without a pause lists the record. If one is not, the recovery marks the members' pauses as stale times.
 const (
 	pauseCollectionName = "clock-pauses"
@@ -23,10 +23,10 @@ const (
 	maxPauseCount = 16
 	// pausePollInterval bounds the time in which only the memory of a member has a pause.
 	pausePollInterval = 250 * time.Millisecond
-	noStamp           = math.MaxInt64
+	noTimestamp       = math.MaxInt64
 )
 
-// pauseList has, oldest first, a range for each pause of a node. It contains the stamps that the node
+// pauseList has, oldest first, a range for each pause of a node. It contains the timestamps that the node
 // may have accepted with a wrong clock, and the true times of their writes.
 type pauseList []clock.Interval
 
@@ -46,20 +46,20 @@ type pauseRecorder struct {
 	client *Client
 	// isActive is set by the first timed append, which implies cluster version 3.
 	isActive atomic.Bool
-	// lateStamp is the earliest stamp that a repeated append has delivered late since runRecorder last took it.
-	// Such a stamp can precede the window of the pause in which it was accepted.
-	lateStamp atomic.Int64
+	// lateTimestamp is the earliest timestamp that a repeated append has delivered late since runRecorder last took it.
+	// Such a timestamp can precede the window of the pause in which it was accepted.
+	lateTimestamp atomic.Int64
 
 	// slot guards the fields below.
 	slot *semaphore.Weighted
-	// takenStamp is the previous lateStamp, until the clock that accepted it is confirmed.
-	takenStamp clock.Timestamp
-	storedStep clock.StepNumber
+	// takenTimestamp is the previous lateTimestamp, until the clock that accepted it is confirmed.
+	takenTimestamp clock.Timestamp
+	storedStep     clock.StepNumber
 }
 
 func newPauseRecorder(client *Client) *pauseRecorder {
-	r := &pauseRecorder{client: client, slot: semaphore.NewWeighted(1), takenStamp: noStamp}
-	r.lateStamp.Store(noStamp)
+	r := &pauseRecorder{client: client, slot: semaphore.NewWeighted(1), takenTimestamp: noTimestamp}
+	r.lateTimestamp.Store(noTimestamp)
 	return r
 }
 
@@ -73,13 +73,13 @@ func (r *pauseRecorder) checkAppend(times appendTimes) error {
 	if tracker.SuspectsStep() || now.Earliest > times.deadline {
 		return errClockMismatch
 	}
-	if now.Earliest.Sub(times.firstStamp) <= maxClockDifference {
+	if now.Earliest.Sub(times.firstTimestamp) <= maxClockDifference {
 		return nil
 	}
-	for current := r.lateStamp.Load(); current > int64(times.firstStamp); current = r.lateStamp.Load() {
-		r.lateStamp.CompareAndSwap(current, int64(times.firstStamp))
+	for current := r.lateTimestamp.Load(); current > int64(times.firstTimestamp); current = r.lateTimestamp.Load() {
+		r.lateTimestamp.CompareAndSwap(current, int64(times.firstTimestamp))
 	}
-	if len(tracker.ListSteps(lastStep)) > 0 { // storePauses may have missed lateStamp.
+	if len(tracker.ListSteps(lastStep)) > 0 { // storePauses may have missed lateTimestamp.
 		return errClockMismatch
 	}
 	return nil
@@ -89,22 +89,22 @@ func (r *pauseRecorder) checkAppend(times appendTimes) error {
 func (r *pauseRecorder) runRecorder(ctx context.Context) {
 	for retry.Sleep(ctx, pausePollInterval) == nil {
 		// After an error, the next iteration repeats the work.
-		if r.lateStamp.Load() == noStamp {
+		if r.lateTimestamp.Load() == noTimestamp {
 			_ = r.storePauses(ctx)
 		} else {
-			r.releaseLateStamp(ctx)
+			r.releaseLateTimestamp(ctx)
 		}
 	}
 }
 
-func (r *pauseRecorder) releaseLateStamp(ctx context.Context) {
+func (r *pauseRecorder) releaseLateTimestamp(ctx context.Context) {
 	_ = r.runExclusively(ctx, func() error { // Each error is the end of ctx.
-		r.takenStamp = clock.Timestamp(r.lateStamp.Swap(noStamp))
+		r.takenTimestamp = clock.Timestamp(r.lateTimestamp.Swap(noTimestamp))
 		return nil
 	})
 	if retry.UntilSuccess(ctx, func() error { return r.confirmAndStorePauses(ctx) }) == nil {
 		_ = r.runExclusively(ctx, func() error {
-			r.takenStamp = noStamp
+			r.takenTimestamp = noTimestamp
 			return nil
 		})
 	}
@@ -135,12 +135,12 @@ func (r *pauseRecorder) storePauses(ctx context.Context) error {
 		if len(steps) == 0 {
 			return nil
 		}
-		lateStamp := min(r.takenStamp, clock.Timestamp(r.lateStamp.Load()))
+		lateTimestamp := min(r.takenTimestamp, clock.Timestamp(r.lateTimestamp.Load()))
 		var added []clock.Interval
 		for _, step := range steps {
 			if (step.IsLocal || step.IsPause) && r.isActive.Load() {
 				added = append(added, clock.Interval{
-					Earliest: min(lateStamp, step.Window.Earliest.Add(min(step.Size, 0)-maxClockDifference)),
+					Earliest: min(lateTimestamp, step.Window.Earliest.Add(min(step.Size, 0)-maxClockDifference)),
 					Latest:   max(step.Window.Latest, step.GetEnd()).Add(maxClockDifference),
 				})
 			}

@@ -40,7 +40,7 @@ func (f *fixture) isStale(instant clock.Timestamp) bool {
 	return slices.ContainsFunc(staleTimes, func(instants clock.Interval) bool { return instants.Contains(instant) })
 }
 
-func TestRecoveryMarksAPauseUnlessTheStampsAreVerified(t *testing.T) {
+func TestRecoveryMarksAPauseUnlessTheTimestampsAreVerified(t *testing.T) {
 	// The indexes are those of the segment's members, of which the first is the writer's node.
 	for name, test := range map[string]struct {
 		paused, crashed, restarted []int
@@ -102,7 +102,7 @@ func TestRecoveryMarksAPauseUnlessTheStampsAreVerified(t *testing.T) {
 	}
 }
 
-func TestRecoveryWaitsForAMemberThatCanVerifyTheStamps(t *testing.T) {
+func TestRecoveryWaitsForAMemberThatCanVerifyTheTimestamps(t *testing.T) {
 	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
 		writer := f.openWriter("node0")
 		members := f.listMembers()
@@ -118,7 +118,7 @@ func TestRecoveryWaitsForAMemberThatCanVerifyTheStamps(t *testing.T) {
 	})
 }
 
-func TestCopyOfAnInterruptedRecoveryVerifiesNoStamp(t *testing.T) {
+func TestCopyOfAnInterruptedRecoveryVerifiesNoTimestamp(t *testing.T) {
 	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
 		writer := f.openWriter("node0")
 		members := f.listMembers()
@@ -141,7 +141,7 @@ func TestCopyOfAnInterruptedRecoveryVerifiesNoStamp(t *testing.T) {
 	})
 }
 
-func TestPauseOfMembersCoversAnOlderStampThatTheyAccept(t *testing.T) {
+func TestPauseOfMembersCoversAnOlderTimestampThatTheyAccept(t *testing.T) {
 	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
 		writer := f.openWriter("node0")
 		members := f.listMembers()
@@ -161,7 +161,7 @@ func TestPauseOfMembersCoversAnOlderStampThatTheyAccept(t *testing.T) {
 	})
 }
 
-func TestWriterChecksItsStampsBeforeItClosesASegment(t *testing.T) {
+func TestWriterChecksItsTimestampsBeforeItClosesASegment(t *testing.T) {
 	for name, closeSegment := range map[string]func(*fixture, *testWriter){
 		"close":  func(f *fixture, writer *testWriter) { _ = writer.Close(f.ctx) },
 		"switch": func(f *fixture, _ *testWriter) { f.Members.SetUp(f.listMembers()[4], false) },

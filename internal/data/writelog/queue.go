@@ -42,8 +42,8 @@ type batch struct {
 	size        int
 	isContinued bool
 	// class is ClassBulk if all of the batch's requests have it.
-	class      scheduling.Class
-	firstStamp Stamp
+	class          scheduling.Class
+	firstTimestamp ClockReading
 	// isFinal means that no request may be added. A batch is final once it has been sent.
 	isFinal bool
 	// transmission is the batch's state in the active segment, if it has been sent there.
@@ -66,7 +66,7 @@ func (b *batch) getKind() batchKind {
 func (b *batch) encodeRequest(durable position, deadline clock.Timestamp) [][]byte {
 	header := make([]byte, 0, appendTimesSize+appendHeaderSize)
 	if deadline != 0 {
-		header = appendTimes{deadline, b.firstStamp.Time}.appendEncoding(header)
+		header = appendTimes{deadline, b.firstTimestamp.Time}.appendEncoding(header)
 	}
 	header = appendBatchHeader(header, durable, logstore.Batch{First: b.first, Count: uint32(len(b.payloads)), Continued: b.isContinued})
 	parts := append(make([][]byte, 0, 2+len(b.payloads)), header, b.descriptors)
@@ -80,9 +80,9 @@ type batchQueue struct {
 	lastCommit id.Sequence
 	// depthScore rises with each request that finds a long queue, and falls with any other.
 	depthScore int
-	// lastStamp is that of the latest request.
-	lastStamp Stamp
-	batches   []*batch
+	// lastTimestamp is that of the latest request.
+	lastTimestamp ClockReading
+	batches       []*batch
 	// The first sentCount batches have been sent to the active segment. The first
 	// committedCount have a quorum, but belong to a request that is not yet durable.
 	committedCount, sentCount int
@@ -135,7 +135,7 @@ func (q *batchQueue) addBatch() *batch {
 	if count := len(q.batches); count > 0 {
 		q.batches[count-1].isFinal = true
 	}
-	added := &batch{first: q.next, class: scheduling.ClassBulk, firstStamp: q.lastStamp}
+	added := &batch{first: q.next, class: scheduling.ClassBulk, firstTimestamp: q.lastTimestamp}
 	q.batches = append(q.batches, added)
 	return added
 }

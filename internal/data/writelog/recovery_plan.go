@@ -168,7 +168,7 @@ func findPrefixEnd(segments []*sealedSegment, start id.Sequence) id.Sequence {
 	for _, segment := range segments {
 		hasCompleteProof := segment.hasCompleteProof()
 		for _, reply := range segment.replies {
-			// A restarted member may have accepted stamps during a pause that it has not stored.
+			// A restarted member may have accepted timestamps during a pause that it has not stored.
 			if !hasCompleteProof || reply.Integrity == logstore.IntegrityComplete {
 				runs = append(runs, reply.Runs...)
 			}

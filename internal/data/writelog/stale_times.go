@@ -16,7 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/store/logstore"
 )
 
-// verifierTimeout bounds the wait for members that a recovery needs only to verify stamps.
+// verifierTimeout bounds the wait for members that a recovery needs only to verify timestamps.
 const verifierTimeout = 2 * time.Second
 
 // readPauses returns, by member of segments, the pauses that ended after the last publish of volume.
@@ -55,11 +55,11 @@ func (c *Client) findStaleTimes(ctx context.Context, volume catalog.Volume, segm
 		return nil, nil
 	}
 	pauses, err := c.readPauses(ctx, volume, segments)
-	if err != nil || areStampsVerified(segments, start, pauses) {
+	if err != nil || areTimestampsVerified(segments, start, pauses) {
 		return nil, err
 	}
 	c.sealRemainingMembers(ctx, segments)
-	if pauses, err = c.readPauses(ctx, volume, segments); err != nil || areStampsVerified(segments, start, pauses) {
+	if pauses, err = c.readPauses(ctx, volume, segments); err != nil || areTimestampsVerified(segments, start, pauses) {
 		return nil, err
 	}
 	for _, list := range pauses {
@@ -68,8 +68,8 @@ func (c *Client) findStaleTimes(ctx context.Context, volume catalog.Volume, segm
 	return staleTimes, nil
 }
 
-// areStampsVerified is also true without any pause, because a power loss leaves no complete reply.
-func areStampsVerified(segments []*sealedSegment, start id.Sequence, pauses map[id.Node]pauseList) bool {
+// areTimestampsVerified is also true without any pause, because a power loss leaves no complete reply.
+func areTimestampsVerified(segments []*sealedSegment, start id.Sequence, pauses map[id.Node]pauseList) bool {
 	var runs []logstore.Run
 	for _, segment := range segments {
 		for node, reply := range segment.replies {

@@ -32,7 +32,7 @@ func (w *Writer) replaceSegment(ctx context.Context, goal segmentGoal) error {
 	}
 	w.Dispatch()
 	w.reportDurable()
-	if err := w.checkStampsBeforeClose(ctx); err != nil {
+	if err := w.checkTimestampsBeforeClose(ctx); err != nil {
 		return err
 	}
 	if _, err := w.updateSegments(ctx, func(*catalog.Volume) error { return nil }); err != nil {

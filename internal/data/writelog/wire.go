@@ -97,10 +97,10 @@ func decodePosition(message []byte) (position, error) {
 }
 
 // appendTimes starts a timed append.
-type appendTimes struct{ deadline, firstStamp clock.Timestamp }
+type appendTimes struct{ deadline, firstTimestamp clock.Timestamp }
 
 func (t appendTimes) appendEncoding(buffer []byte) []byte {
-	return byteOrder.AppendUint64(byteOrder.AppendUint64(buffer, uint64(t.deadline)), uint64(t.firstStamp))
+	return byteOrder.AppendUint64(byteOrder.AppendUint64(buffer, uint64(t.deadline)), uint64(t.firstTimestamp))
 }
 
 func decodeAppendTimes(message []byte) (appendTimes, error) {

@@ -12,7 +12,7 @@
 //     has dropped the segment, therefore acts as sealed.
 //   - A read is confirmed only by requests that were sent after it arrived. No clock takes part.
 //   - From cluster version 3, a request is reported durable only after three members or the voters have agreed
-//     with the clock that stamped it. A closed segment lists the stored pauses during which its stamps may be wrong.
+//     with the clock that timestamped it. A closed segment lists the stored pauses during which its timestamps may be wrong.
 //   - At most two segments of a volume are open, and one Writer created both, so
 //     they hold the same batch at any sequence that they share.
 //   - A closed segment ends on a request boundary, and its bounds never change.

@@ -27,9 +27,9 @@ type Callbacks struct {
 	// CheckNewSegment, if set, receives the volume record in each transaction that adds a
 	// segment. After an error, the Writer tries that transaction again.
 	CheckNewSegment func(catalog.Volume) error
-	// RecordStaleStamps, if set, makes the volume refuse the instants that the appended requests
+	// RecordStaleTimestamps, if set, makes the volume refuse the instants that the appended requests
 	// misorder because of the listed steps of the clock. It may block, and is repeated after an error.
-	RecordStaleStamps func(context.Context) error
+	RecordStaleTimestamps func(context.Context) error
 }
 
 // Writer appends to the log of one volume under one epoch. It hedges, replaces
@@ -56,7 +56,7 @@ type Writer struct {
 	segment   *activeSegment
 	queue     batchQueue
 	confirmer confirmer
-	// checkedEnd follows the last record whose stamp the voters have checked.
+	// checkedEnd follows the last record whose timestamp the voters have checked.
 	checkedEnd id.Sequence
 	// reported is the last sequence for which OnDurable has returned.
 	reported    id.Sequence
@@ -105,17 +105,17 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 // sequence. It needs at least one payload, each of at most MaxRecordSize bytes. They
 // must never change afterwards: a late send can read them even after OnDurable.
 func (w *Writer) Append(payloads ...[]byte) id.Sequence {
-	stamp := Stamp{LastStep: w.client.clock.ListSteps(0).GetLastNumber()}
-	stamp.Time = w.client.clock.ReadInterval().Latest
-	return w.AppendStamped(scheduling.ClassForeground, stamp, payloads...)
+	timestamp := ClockReading{LastStep: w.client.clock.ListSteps(0).GetLastNumber()}
+	timestamp.Time = w.client.clock.ReadInterval().Latest
+	return w.AppendTimestamped(scheduling.ClassForeground, timestamp, payloads...)
 }
 
-// AppendStamped is Append for a request that has stamp.
+// AppendTimestamped is Append for a request that has timestamp.
 // No node takes a request of ClassBulk for a commit, however short its payloads are.
-func (w *Writer) AppendStamped(class scheduling.Class, stamp Stamp, payloads ...[]byte) id.Sequence {
+func (w *Writer) AppendTimestamped(class scheduling.Class, timestamp ClockReading, payloads ...[]byte) id.Sequence {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.queue.lastStamp = stamp
+	w.queue.lastTimestamp = timestamp
 	w.queue.addRequest(class, payloads)
 	return w.queue.next - 1
 }
@@ -151,7 +151,7 @@ func (w *Writer) Close(ctx context.Context) error {
 		return err
 	}
 	<-w.maintenanceDone
-	if err := w.checkStampsBeforeClose(ctx); err != nil {
+	if err := w.checkTimestampsBeforeClose(ctx); err != nil {
 		return err
 	}
 	w.mutex.Lock()

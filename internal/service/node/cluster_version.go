@@ -14,7 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/service/api"
 )
 
-const migrationProblem = "release 0.1.0 cannot run beside this release, so no upgraded node serves until each of these nodes " +
+const incompatibleReleaseProblem = "release 0.1.0 cannot run beside this release, so no upgraded node serves until each of these nodes " +
 	"is stopped and upgraded, or declared destroyed with `varve node remove NODE --destroyed`"
 
 // waitForMinClusterVersion blocks while a node that is not destroyed has last run release 0.1.0. Later code need not support that version.
@@ -26,7 +26,7 @@ func (p *process) waitForMinClusterVersion(ctx context.Context) error {
 			return nil
 		}
 		if older := members.ListNodesBelow(version.MinCluster); len(older) > 0 && !slices.Equal(older, reported) {
-			p.logger.Warn(migrationProblem, "nodes", truncateFindings(api.FormatNodes(older)))
+			p.logger.Warn(incompatibleReleaseProblem, "nodes", truncateFindings(api.FormatNodes(older)))
 			reported = older
 		}
 		if err := notify.Wait(ctx, changed); err != nil {
@@ -67,7 +67,7 @@ func addVersionStatus(status *varvev1.ClusterStatus, members *membership.Snapsho
 	switch {
 	case older == "" || !members.IsUpgradingTo(current+1):
 	case current < version.MinCluster:
-		status.Healthy, status.Problems = false, slices.Insert(status.Problems, 0, migrationProblem+": "+older)
+		status.Healthy, status.Problems = false, slices.Insert(status.Problems, 0, incompatibleReleaseProblem+": "+older)
 	default:
 		addFinding(&status.Warnings, "the cluster version stays %d until these nodes are upgraded or removed: %s", current, older)
 	}

@@ -31,7 +31,7 @@ func TestSectorIsValidOnlyInItsFileAndAtItsIndex(t *testing.T) {
 	const key, offset, current = 7, 3 * sectorSize, generation(5<<32 | 9)
 	sector := make([]byte, sectorSize)
 	require.Equal(t, sectorInvalid, decodeSector(sector, 0, computeSectorKey(sector, 0), current).class)
-	stampSectors(sector, offset, key, current, 0)
+	completeTrailers(sector, offset, key, current, 0)
 	require.Equal(t, sectorCurrent, decodeSector(sector, 3, key, current).class)
 	require.Equal(t, sectorOlder, decodeSector(sector, 3, key, current.createNext()).class)
 	require.Equal(t, sectorNewer, decodeSector(sector, 3, key, current+1).class, "another salt")
@@ -54,12 +54,12 @@ func FuzzScanFile(f *testing.F) {
 			streamSize = encodeEntry(content[pageSize:], streamSize, entry{batch: expected[index]})
 		}
 		written := content[pageSize:][:endGroup(content[pageSize:], streamSize)]
-		stampSectors(written, pageSize, record.Key, record.Generation, firstGroupPage)
+		completeTrailers(written, pageSize, record.Key, record.Generation, firstGroupPage)
 		for index, mask := range damage {
 			content[(int(damageOffset)+index)%len(content)] ^= mask
 		}
 		if isRestamped { // Only the absence of a panic is checked.
-			stampSectors(written, pageSize, record.Key, record.Generation, int(damageOffset))
+			completeTrailers(written, pageSize, record.Key, record.Generation, int(damageOffset))
 		}
 		for _, other := range []fileRecord{{}, {IsLegacy: true, State: recordClosed}} {
 			scanFile(other, fileContent{data: slices.Clone(content)}, func(entry, int) {})

@@ -56,7 +56,7 @@ func (g *group) getEndOffset() int { return g.offset + alignUp(g.writeLength) }
 // encode returns the bytes to write. Each group starts on a page of its own, so a torn write cannot damage an earlier one.
 func (g *group) encode() []byte {
 	data, length := g.sectors.Bytes[:g.writeLength], endGroup(g.sectors.Bytes, g.streamSize)
-	stampSectors(data[:length], g.offset, g.record.Key, g.record.Generation, g.syncedEnd/pageSize)
+	completeTrailers(data[:length], g.offset, g.record.Key, g.record.Generation, g.syncedEnd/pageSize)
 	encodeFiller(data[length:], g.offset+length, g.record.Key)
 	return data
 }
@@ -65,7 +65,7 @@ func (g *group) encode() []byte {
 func (g *group) encodeEndPage() []byte {
 	page := g.sectors.Bytes[:pageSize]
 	clear(page)
-	stampSectors(page, 0, g.record.Key, g.record.Generation, g.getEndOffset()/pageSize)
+	completeTrailers(page, 0, g.record.Key, g.record.Generation, g.getEndOffset()/pageSize)
 	return page
 }
 

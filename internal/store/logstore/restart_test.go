@@ -243,7 +243,7 @@ func TestCopyAfterTheEndOfAFileDoesNotReplaceTheAcknowledgedOne(t *testing.T) {
 		sparePath := testDirectory + "/" + formatFileName(spare.Number)
 		streamSize := encodeEntry(page, 0, entry{testVolume, testSegment, newBatch(1, 100)})
 		written := page[:endGroup(page, encodeEntry(page, streamSize, entry{testVolume, testSegment, newBatch(2, 100)}))]
-		stampSectors(written, 2*pageSize, spare.Key, spare.Generation, firstGroupPage)
+		completeTrailers(written, 2*pageSize, spare.Key, spare.Generation, firstGroupPage)
 		overwriteFile(t, disk, sparePath, 2*pageSize, written)
 
 		openStore(t, disk, firstBoot+1)

@@ -46,8 +46,8 @@ func computeSectorKey(sector []byte, index int) uint32 {
 	return crc32.Update(uint32(index), checksumTable, sector[:checksumOffset]) ^ byteOrder.Uint32(sector[checksumOffset:])
 }
 
-// stampSectors completes the trailers of data, which will be written at offset. It keeps their marks.
-func stampSectors(data []byte, offset int, key uint32, current generation, syncedPages int) {
+// completeTrailers completes the trailers of data, which will be written at offset. It keeps their marks.
+func completeTrailers(data []byte, offset int, key uint32, current generation, syncedPages int) {
 	for index := offset / sectorSize; len(data) > 0; index, data = index+1, data[sectorSize:] {
 		byteOrder.PutUint64(data[generationOffset:], uint64(current))
 		byteOrder.PutUint16(data[syncedPagesOffset:], uint16(syncedPages))
@@ -57,7 +57,7 @@ func stampSectors(data []byte, offset int, key uint32, current generation, synce
 
 func encodeFiller(data []byte, offset int, key uint32) {
 	clear(data)
-	stampSectors(data, offset, key, fillerGeneration, 0)
+	completeTrailers(data, offset, key, fillerGeneration, 0)
 }
 
 type sectorClass uint8

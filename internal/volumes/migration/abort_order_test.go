@@ -25,7 +25,7 @@ func TestAbortEndsExactlyTheCommandsThatStartedBeforeIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				time.Sleep(time.Until(time.Unix(1800000000, 0))) // A request stamp has 10 digits.
+				time.Sleep(time.Until(time.Unix(1800000000, 0))) // A request timestamp has 10 digits.
 				f := newFleet(t)
 				a, b := f.startCluster(&testCluster{name: "a"}), f.startCluster(&testCluster{name: "b"})
 				f.pairClusters(a, b)

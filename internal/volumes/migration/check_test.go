@@ -58,12 +58,12 @@ func TestDistantClocksAreRefused(t *testing.T) {
 	}
 }
 
-func TestImportWaitsOutLastStamp(t *testing.T) {
+func TestImportWaitsOutLastTimestamp(t *testing.T) {
 	source, destination := newServicePair(t, -100*time.Millisecond)
-	stamp := source.readTime()
-	require.NoError(t, destination.driver.destination.waitForLastStamp(t.Context(), stamp))
-	require.Greater(t, destination.readTime(), stamp)
-	require.ErrorIs(t, destination.driver.destination.waitForLastStamp(t.Context(), stamp.Add(time.Hour)), ErrRefused)
+	timestamp := source.readTime()
+	require.NoError(t, destination.driver.destination.waitForLastTimestamp(t.Context(), timestamp))
+	require.Greater(t, destination.readTime(), timestamp)
+	require.ErrorIs(t, destination.driver.destination.waitForLastTimestamp(t.Context(), timestamp.Add(time.Hour)), ErrRefused)
 }
 
 func TestRefusalOutlastsDelayedMessages(t *testing.T) {

@@ -48,7 +48,7 @@ func TestBackupOfAnEarlierReleaseConfirmsNoVolumeWithoutAClaim(t *testing.T) {
 				model.moveAndSettle(a, "b")
 				require.NoError(t, b.Pairing.RemovePeer(f.ctx, "a"))
 				a.crashNodes()
-				a.eraseRecords() // An earlier release may write none.
+				a.deleteRecordFiles() // An earlier release may write none.
 				a.restoreCatalog(backup)
 				a.startNodes()
 				if isPeerReplaced {
@@ -92,7 +92,7 @@ func TestPairingBeforeTheClaimRecoversTheMovesWithThatPeer(t *testing.T) {
 		model.writeAndSnapshot(a)
 		model.moveAndSettle(a, "b")
 		b.crashNodes()
-		b.eraseRecords()
+		b.deleteRecordFiles()
 		b.restoreCatalog(backup)
 		b.startNodes()
 		b.requireUnconfirmed("local")
@@ -111,7 +111,7 @@ func TestPairingBeforeTheClaimRecoversTheMovesWithThatPeer(t *testing.T) {
 func (m *volumeModel) claimFalsely(a *testCluster, backup catalog.Backup, peer *testCluster) {
 	require.NoError(m.t, peer.Pairing.RemovePeer(m.ctx, a.name))
 	a.crashNodes()
-	a.eraseRecords()
+	a.deleteRecordFiles()
 	a.restoreCatalog(backup)
 	a.startNodes()
 	_, err := a.Recovery.ClaimVolumes(m.ctx, []string{volumeName})

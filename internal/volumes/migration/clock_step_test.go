@@ -24,19 +24,19 @@ func TestForwardStepOfTheDestinationRefusesNoInstantOfTheSource(t *testing.T) {
 	})
 }
 
-func TestVolumeWithAFutureStampMovesAndKeepsOneOwner(t *testing.T) {
+func TestVolumeWithAFutureTimestampMovesAndKeepsOneOwner(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 		time.Sleep(time.Second) // The ambiguous range starts shortly before the move.
-		stamp := a.readTime().Add(24 * time.Hour)
+		timestamp := a.readTime().Add(24 * time.Hour)
 		_, err := a.Catalog.UpdateVolume(m.ctx, m.getOnlyCopy().record, func(record *catalog.Volume) error {
-			record.PublishedTime = stamp
+			record.PublishedTime = timestamp
 			return nil
 		})
 		require.NoError(m.t, err)
 		backup := a.createBackup()
 		m.moveAndSettle(a, "b")
 		time.Sleep(time.Second)
-		require.Greater(m.t, m.getOnlyCopy().record.PublishedTime, stamp)
+		require.Greater(m.t, m.getOnlyCopy().record.PublishedTime, timestamp)
 		m.requireExactHistory(m.getOnlyCopy(), 1)
 		_, err = m.readWriteNumber(m.getOnlyCopy(), volume.Instant{Time: clock.FromTime(time.Now().Add(-time.Second))})
 		require.ErrorContains(m.t, err, "ambiguous")

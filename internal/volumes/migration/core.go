@@ -27,7 +27,7 @@ func (s *core) readTime() clock.Timestamp { return s.Clock.ReadInterval().Midpoi
 
 // isCoordinator reports whether this node does the work that concerns all moves.
 func (s *core) isCoordinator() bool {
-	return s.Members.GetSnapshot().SelectOwner(uint64(catalog.UnconfirmedMove)) == s.Self
+	return s.Members.GetSnapshot().SelectCoordinator(uint64(catalog.UnconfirmedMove)) == s.Self
 }
 
 // checkMovesReplayed must precede any decision about a move.

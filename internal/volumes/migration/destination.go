@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// maxStampWait is the longest wait for the last imported stamp. Only a step of a cluster time exceeds it.
-	maxStampWait = 2 * time.Second
+	// maxTimestampWait is the longest wait for the last imported timestamp. Only a step of a cluster time exceeds it.
+	maxTimestampWait = 2 * time.Second
 	// publishPagesTimeout bounds what the pages for the first publishes add to a cut-over.
 	publishPagesTimeout = 250 * time.Millisecond
 )
@@ -179,9 +179,9 @@ func (s *destination) importVolume(ctx context.Context, move registry.Move, seal
 	if err := s.stageSnapshots(ctx, move, snapshots); err != nil {
 		return err
 	}
-	// After a step back of the source, its ambiguous instants reach until the stamp.
-	isStampAmbiguous := slices.ContainsFunc(source.AmbiguousTimes, func(instants clock.Interval) bool { return instants.Contains(source.PublishedTime) })
-	if err := s.waitForLastStamp(ctx, source.PublishedTime); err != nil && (!isStampAmbiguous || !errors.Is(err, ErrRefused)) {
+	// After a step back of the source, its ambiguous instants reach until the timestamp.
+	isTimestampAmbiguous := slices.ContainsFunc(source.AmbiguousTimes, func(instants clock.Interval) bool { return instants.Contains(source.PublishedTime) })
+	if err := s.waitForLastTimestamp(ctx, source.PublishedTime); err != nil && (!isTimestampAmbiguous || !errors.Is(err, ErrRefused)) {
 		return err
 	}
 	manifest := registry.NewManifest(source, snapshots)
@@ -201,12 +201,12 @@ func (s *destination) importVolume(ctx context.Context, move registry.Move, seal
 	}
 }
 
-// waitForLastStamp keeps stamps from decreasing if the source's cluster time is ahead.
-func (s *destination) waitForLastStamp(ctx context.Context, stamp clock.Timestamp) error {
-	if ahead := stamp.Sub(s.Clock.ReadInterval().Latest); ahead > maxStampWait {
+// waitForLastTimestamp keeps timestamps from decreasing if the source's cluster time is ahead.
+func (s *destination) waitForLastTimestamp(ctx context.Context, timestamp clock.Timestamp) error {
+	if ahead := timestamp.Sub(s.Clock.ReadInterval().Latest); ahead > maxTimestampWait {
 		return fmt.Errorf("%w: the last write is stamped %s after the time of cluster %q", ErrRefused, ahead.Round(time.Millisecond), s.Cluster)
 	}
-	return clock.WaitUntilPast(ctx, s.Clock, stamp)
+	return clock.WaitUntilPast(ctx, s.Clock, timestamp)
 }
 
 // commitImport records the move in the history of index, and creates the volume with the resulting root.

@@ -45,7 +45,7 @@ func (s *driver) driveMoves(ctx context.Context) error {
 		moves, movesChanged := s.Registry.ListCachedMoves()
 		assigned := map[stepKey]context.CancelFunc{}
 		for _, move := range moves {
-			if members.SelectOwner(uint64(move.ID)) != s.Self {
+			if members.SelectCoordinator(uint64(move.ID)) != s.Self {
 				continue
 			}
 			key := stepKey{move: move.ID, state: move.State}

@@ -355,8 +355,8 @@ func (g *transitionGate) waitBeforeCommit(ctx context.Context, writes []catalog.
 	}
 }
 
-// eraseRecords deletes the handover records of a cluster whose nodes have crashed.
-func (c *testCluster) eraseRecords() {
+// deleteRecordFiles deletes the handover records of a cluster whose nodes have crashed.
+func (c *testCluster) deleteRecordFiles() {
 	for _, disk := range c.disks {
 		require.NoError(c.fleet.t, disk.RemoveAll(recordDirectory))
 	}

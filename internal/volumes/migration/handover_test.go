@@ -101,7 +101,7 @@ func TestRestoreWaitsForTheRecordsOfEveryNode(t *testing.T) {
 		lastDisk := a.disks["n2"]
 		delete(a.disks, "n2")
 		a.nodes.Members.UpdateNode("n2", func(node *membership.Node) { node.Up = false })
-		a.eraseRecords()
+		a.deleteRecordFiles()
 		a.restoreCatalog(backup)
 		a.startNodes()
 		time.Sleep(time.Minute)

@@ -105,8 +105,8 @@ func NewService(config Config) *Service {
 	s.Commands = &Commands{core: c, admission: admission, abortListingSlots: semaphore.NewWeighted(abortListingConcurrency)}
 	history := &historyExchange{core: c, source: source, destination: destination}
 	replayer := &replayer{core: c, source: source, destination: destination, hydrator: s.hydrator, historyExchange: history, claimLog: s.claimLog}
-	selector := &ownerSelector{core: c, historyExchange: history, claimLog: s.claimLog}
-	s.Recovery = &Recovery{core: c, replayer: replayer, ownerSelector: selector, claimLog: s.claimLog}
+	selector := &ownershipResolver{core: c, historyExchange: history, claimLog: s.claimLog}
+	s.Recovery = &Recovery{core: c, replayer: replayer, ownershipResolver: selector, claimLog: s.claimLog}
 	s.Pairing = &Pairing{core: c, admission: admission, source: source, destination: destination, hydrator: s.hydrator, replayer: replayer}
 
 	c.Link.ClusterName = c.Cluster

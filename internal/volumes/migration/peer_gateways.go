@@ -49,7 +49,7 @@ func (s *Pairing) handleGateways(_ context.Context, _ string, addresses []string
 func (s *Pairing) followGateways(ctx context.Context) error {
 	for retry.Sleep(ctx, gatewayPollInterval) == nil {
 		s.Link.RefreshRelays()
-		if s.Members.GetSnapshot().SelectOwner(gatewayPollerKey) != s.Self {
+		if s.Members.GetSnapshot().SelectCoordinator(gatewayPollerKey) != s.Self {
 			continue
 		}
 		peers, _ := s.Registry.ListPeers(ctx) // The next poll repeats a failed read.

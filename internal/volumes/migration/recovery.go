@@ -21,9 +21,9 @@ const minRecoveryDelay, maxRecoveryDelay = 100 * time.Millisecond, 2 * time.Seco
 // Recovery takes a restored catalog through its stages.
 type Recovery struct {
 	*core
-	replayer      *replayer
-	ownerSelector *ownerSelector
-	claimLog      *claimLog
+	replayer          *replayer
+	ownershipResolver *ownershipResolver
+	claimLog          *claimLog
 }
 
 // recoverAfterRestores brings a restored catalog into agreement with the handover records and the other clusters,
@@ -66,9 +66,9 @@ func (s *Recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore
 	case slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(restore.ReplayedPeers, name) }):
 		restore.HasReplayedMoves = false // No move has started since, so the replay ends none that is running.
 	default:
-		err = s.ownerSelector.selectOwners(ctx, restore)
+		err = s.ownershipResolver.resolveOwnership(ctx, restore)
 		if err == nil {
-			err = s.ownerSelector.checkAllVolumesConfirmed(ctx)
+			err = s.ownershipResolver.checkAllVolumesConfirmed(ctx)
 		}
 		if err == nil {
 			err = s.Standbys.ReconcileFeeds(ctx)
@@ -104,7 +104,7 @@ func (s *Recovery) ClaimVolumes(ctx context.Context, names []string) (claimedNam
 	if restore.IsReplaying() {
 		_ = s.Handovers.FetchFromAllNodes(ctx) // The claim replaces the records of the nodes that do not answer.
 	}
-	decisions, _, err := s.ownerSelector.decideOwners(ctx, selected)
+	decisions, _, err := s.ownershipResolver.decideOwnership(ctx, selected)
 	if err != nil {
 		return nil, err
 	}
@@ -127,10 +127,10 @@ func (s *Recovery) ClaimVolumes(ctx context.Context, names []string) (claimedNam
 	if err := s.claimLog.recordClaims(ctx, restore, claims); err != nil {
 		return nil, err
 	}
-	if err := s.ownerSelector.confirmOwners(ctx, restore, owners); err != nil {
+	if err := s.ownershipResolver.confirmOwnedVolumes(ctx, restore, owners); err != nil {
 		return nil, err
 	}
-	if restore.IsUnconfirmed && !restore.IsReplaying() && s.ownerSelector.checkAllVolumesConfirmed(ctx) == nil {
+	if restore.IsUnconfirmed && !restore.IsReplaying() && s.ownershipResolver.checkAllVolumesConfirmed(ctx) == nil {
 		_ = s.runRecoveryStage(ctx, restore) // It only spares the caller the wait for the coordinator.
 	}
 	return claimedNames, nil

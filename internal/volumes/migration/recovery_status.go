@@ -34,7 +34,7 @@ func (s *Recovery) getStatus(ctx context.Context) (status RecoveryStatus, _ erro
 	}
 	peers, peersErr := s.Registry.ListPeers(ctx)
 	missingPeers, missingErr := s.Registry.ListMissingPeers(ctx, peers)
-	unconfirmed, volumesErr := s.ownerSelector.listUnconfirmedVolumes(ctx)
+	unconfirmed, volumesErr := s.ownershipResolver.listUnconfirmedVolumes(ctx)
 	status.IsProblem = len(peers)+len(missingPeers) == 0 && (restore.IsReplaying() || !restore.HasUnknownPeers && len(restore.UnpairedPeers) == 0)
 	status.Description = "restored volumes do not attach, and no garbage is collected, until " + s.describeWait(ctx, restore, missingPeers)
 	if len(unconfirmed) > 0 {

@@ -272,7 +272,7 @@ func (r *scenarioRun) restartClusters(restoredNames string) {
 	r.gate.open()
 	for _, name := range restoredNames {
 		if string(name) == r.losingCluster {
-			r.getCluster(name).eraseRecords()
+			r.getCluster(name).deleteRecordFiles()
 		}
 		r.getCluster(name).restoreCatalog(r.backups[r.getCluster(name)])
 	}

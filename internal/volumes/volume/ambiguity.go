@@ -23,12 +23,12 @@ func (t *maintainer) recordAmbiguity(ctx context.Context, ambiguity retention.Am
 }
 
 func (t *maintainer) recordVolumeAmbiguity(ctx context.Context, ambiguity retention.Ambiguity, volume catalog.Volume) error {
-	var maxUnpublishedStamp clock.Timestamp
+	var maxUnpublishedTimestamp clock.Timestamp
 	if err := t.flusher.publishLog(ctx, volume); err != nil {
-		maxUnpublishedStamp = max(ambiguity.End, ambiguity.MaxStamp)
+		maxUnpublishedTimestamp = max(ambiguity.End, ambiguity.MaxStamp)
 	}
 	_, err := t.config.Catalog.UpdateVolume(ctx, catalog.Volume{ID: volume.ID}, func(volume *catalog.Volume) error {
-		if instants, exists := ambiguity.GetRange(max(volume.PublishedTime, maxUnpublishedStamp)); exists {
+		if instants, exists := ambiguity.GetRange(max(volume.PublishedTime, maxUnpublishedTimestamp)); exists {
 			volume.AddAmbiguousTimes(instants)
 		}
 		return nil

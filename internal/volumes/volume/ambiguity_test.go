@@ -62,11 +62,11 @@ func TestInstantsAroundCorrectedForwardStepAreRefused(t *testing.T) {
 			})
 
 			f.Clock.Advance(10 * time.Minute)
-			afterLastStamp := f.readInstant()
+			afterLastTimestamp := f.readInstant()
 			f.attachVolume("data", 1).writeData(0, generateBlock(4))
 			f.requireRefused("data", duringStep, afterCorrection)
 			requireSameBytes(t, generateBlock(1), f.readAt("data", beforeStep)[:block.Size])
-			requireSameBytes(t, generateBlock(3), f.readAt("data", afterLastStamp)[:block.Size])
+			requireSameBytes(t, generateBlock(3), f.readAt("data", afterLastTimestamp)[:block.Size])
 		})
 	}
 }

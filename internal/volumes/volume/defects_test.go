@@ -47,7 +47,7 @@ func TestSeededDefectsIgnoreGCHolds(t *testing.T) {
 }
 
 func TestSeededDefectsReopenWithoutHold(t *testing.T) {
-	defect.Enable(t, defect.ReopenWithoutHold)
+	defect.Enable(t, defect.ReopenWithoutGCHold)
 	f := newSerialFixture(t, newDirectOptions())
 	writer, data := resumeAfterCollection(f)
 	require.Error(t, writer.Read(f.ctx, 0, data))

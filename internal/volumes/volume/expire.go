@@ -36,7 +36,7 @@ func (t *Trimmer) Expire(ctx context.Context, request ExpireRequest) (info Info,
 	if err := t.checkExpiry(ctx, volume, request.Expiry.Times); err != nil || request.DryRun {
 		return t.registry.DescribeRecord(volume), err
 	}
-	// The barrier must publish every write that is stamped within the range.
+	// The barrier must publish every write that is timestamped within the range.
 	if err := clock.WaitUntilPast(ctx, t.config.Clock, request.Expiry.Times.To); err != nil {
 		return Info{}, err
 	}

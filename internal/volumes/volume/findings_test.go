@@ -30,7 +30,7 @@ func generateCiphertext(length int) []byte {
 
 func newVirtualTimeFixture(t *testing.T, options volumetest.Options) *fixture {
 	f := newSerialFixture(t, options)
-	for _, node := range f.Nodes[1:] { // Virtual time then passes each stamp before its acknowledgement.
+	for _, node := range f.Nodes[1:] { // Virtual time then passes each timestamp before its acknowledgement.
 		f.Log.Network.SetDelay(f.Nodes[0].Name, node.Name, 20*time.Microsecond)
 	}
 	return f

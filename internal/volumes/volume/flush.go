@@ -137,7 +137,7 @@ func (f *Flusher) flushWithoutWriter(ctx context.Context, volume catalog.Volume,
 		return nil
 	}
 	change := f.newChange(request)
-	// A writer that is only cut off may still append writes with any stamp after PublishedTime, and a refused tail has such writes.
+	// A writer that is only cut off may still append writes with any timestamp after PublishedTime, and a refused tail has such writes.
 	change.Index.Time = publisher.GetVolume().PublishedTime
 	if volume.Attachment == nil && len(publisher.GetVolume().Segments) == 0 {
 		if request.SizeBytes != 0 {
@@ -201,28 +201,28 @@ func (f *Flusher) publishTail(ctx context.Context, volume catalog.Volume, epoch 
 	return publisher, nil
 }
 
-// delegateLongTail has the owner of a fenced volume publish a long tail, so that a restore of many volumes does
+// delegateLongTail has the coordinator of a fenced volume publish a long tail, so that a restore of many volumes does
 // not pass all their data through one node. It returns the newest record. After a failure, the tail remains.
 func (f *Flusher) delegateLongTail(ctx context.Context, volume catalog.Volume) catalog.Volume {
-	owner := f.selectOwner(volume.ID)
-	if owner == "" || writelog.GetEnd(volume)-volume.PublishedSequence < minDelegatedRecordCount {
+	volumeCoordinator := f.selectCoordinator(volume.ID)
+	if volumeCoordinator == "" || writelog.GetEnd(volume)-volume.PublishedSequence < minDelegatedRecordCount {
 		return volume
 	}
-	_ = f.peers.callWhilePublishing(ctx, owner, volume, maintainMethod, flushRequest{Volume: volume.ID})
+	_ = f.peers.callWhilePublishing(ctx, volumeCoordinator, volume, maintainMethod, flushRequest{Volume: volume.ID})
 	if latest, err := f.config.Catalog.GetVolume(ctx, volume.ID); err == nil {
 		return latest
 	}
 	return volume
 }
 
-func (f *Flusher) selectOwner(volumeID id.Volume) id.Node {
-	return f.config.Members.GetSnapshot().SelectOwner(uint64(volumeID))
+func (f *Flusher) selectCoordinator(volumeID id.Volume) id.Node {
+	return f.config.Members.GetSnapshot().SelectCoordinator(uint64(volumeID))
 }
 
-// flushOnOwner spreads the work for volumes without a writer over all nodes.
-func (f *Flusher) flushOnOwner(ctx context.Context, request flushRequest) error {
-	if owner := f.selectOwner(request.Volume); owner != "" {
-		if err := f.peers.callWhileUp(ctx, owner, maintainMethod, request); !isWriterAbsent(err) {
+// flushOnCoordinator spreads the work for volumes without a writer over all nodes.
+func (f *Flusher) flushOnCoordinator(ctx context.Context, request flushRequest) error {
+	if volumeCoordinator := f.selectCoordinator(request.Volume); volumeCoordinator != "" {
+		if err := f.peers.callWhileUp(ctx, volumeCoordinator, maintainMethod, request); !isWriterAbsent(err) {
 			return err
 		}
 	}
@@ -236,5 +236,5 @@ func (f *Flusher) publishLog(ctx context.Context, volume catalog.Volume) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	return f.flushOnOwner(ctx, flushRequest{Volume: volume.ID})
+	return f.flushOnCoordinator(ctx, flushRequest{Volume: volume.ID})
 }

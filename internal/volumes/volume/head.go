@@ -22,7 +22,7 @@ const maxRefusedRangeCount = 1024
 // Head is what a standby in another cluster keeps of a volume. Field names are part of the stored format.
 type Head struct {
 	Root block.Hash
-	// Root has the history from EarliestTime on, and every write stamped through Watermark.
+	// Root has the history from EarliestTime on, and every write timestamped through Watermark.
 	EarliestTime, Watermark clock.Timestamp
 	// RefusedTimes are the expired and the ambiguous instants.
 	RefusedTimes      []clock.Interval `cbor:",omitempty"`

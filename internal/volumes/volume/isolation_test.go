@@ -97,14 +97,14 @@ func TestBlockedReadOfViewIsAStallWhileOtherReadsEnd(t *testing.T) {
 func TestRetentionLeavesAnOwnerThatBecomesPartlyConnected(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	f.createVolume("v", block.Size)
-	owner := f.Log.Members.GetSnapshot().SelectOwner(uint64(f.getRecord("v").ID))
-	peers := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *volumetest.Node) bool { return node.Name == owner })
+	volumeCoordinator := f.Log.Members.GetSnapshot().SelectCoordinator(uint64(f.getRecord("v").ID))
+	peers := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *volumetest.Node) bool { return node.Name == volumeCoordinator })
 	f.attachVolume("v", slices.Index(f.Nodes, peers[1])).writeData(0, []byte("data"))
 	for _, peer := range peers[1:] {
-		f.Log.Network.Cut(owner, peer.Name)
+		f.Log.Network.Cut(volumeCoordinator, peer.Name)
 	}
 	time.AfterFunc(time.Second, func() {
-		f.Log.Members.UpdateNode(owner, func(node *membership.Node) { node.IsPartlyConnected = true })
+		f.Log.Members.UpdateNode(volumeCoordinator, func(node *membership.Node) { node.IsPartlyConnected = true })
 	})
 	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
 	defer cancel()

@@ -209,9 +209,9 @@ func TestRestoreKeepsTheLongTailThatItReplaces(t *testing.T) {
 	requireSameBytes(t, l.content, l.readAt("data", volume.Instant{Time: result.UndoTime}))
 }
 
-func (f *fixture) findOwnerIndex(name string) int {
-	owner := f.Log.Members.GetSnapshot().SelectOwner(uint64(f.getRecord(name).ID))
-	return slices.IndexFunc(f.Nodes, func(node *volumetest.Node) bool { return node.Name == owner })
+func (f *fixture) findCoordinatorIndex(name string) int {
+	volumeCoordinator := f.Log.Members.GetSnapshot().SelectCoordinator(uint64(f.getRecord(name).ID))
+	return slices.IndexFunc(f.Nodes, func(node *volumetest.Node) bool { return node.Name == volumeCoordinator })
 }
 
 func TestMaintenanceProceedsWithoutAnOwnerThatAnswersButIsDown(t *testing.T) {
@@ -220,18 +220,18 @@ func TestMaintenanceProceedsWithoutAnOwnerThatAnswersButIsDown(t *testing.T) {
 	l.detachVolume("data")
 	l.waitUntil("the owner destages", func() bool { return l.flow.Load() != writerFlow })
 	l.Pool.SetHooks(pooltest.Hooks{}) // Its put stays blocked.
-	l.Log.Members.SetUp(l.Nodes[l.findOwnerIndex("data")].Name, false)
+	l.Log.Members.SetUp(l.Nodes[l.findCoordinatorIndex("data")].Name, false)
 	l.waitUntil("the tail is published", func() bool { return len(l.getRecord("data").Segments) == 0 })
 	requireSameBytes(t, l.content, l.readAt("data", volume.Instant{}))
 }
 
 func TestFenceProceedsWithoutAnOwnerThatIsCutOffFromTheCatalog(t *testing.T) {
 	l := newLongTail(t)
-	ownerIndex := l.findOwnerIndex("data")
-	l.Nodes[ownerIndex].CatalogStore.SetUnavailable(true)
+	coordinatorIndex := l.findCoordinatorIndex("data")
+	l.Nodes[coordinatorIndex].CatalogStore.SetUnavailable(true)
 	deleted := make(chan error, 1)
 	go func() {
-		deleted <- l.Nodes[(ownerIndex+1)%len(l.Nodes)].Manager.Delete(l.ctx, volume.DeleteRequest{Name: "data", Force: true})
+		deleted <- l.Nodes[(coordinatorIndex+1)%len(l.Nodes)].Manager.Delete(l.ctx, volume.DeleteRequest{Name: "data", Force: true})
 	}()
 	l.waitUntil("the writer is fenced", func() bool { return l.GetBackend(l.writer.attachment) == nil })
 	close(l.puts.resumed)

@@ -41,7 +41,7 @@ const (
 
 // maintainer finds the work that no command or writer does: the logs of dead writers,
 // expired history, and the pins of dead processes. One node scans the catalog, and hands
-// each volume's work to the volume's owner. Two scanning nodes only duplicate work.
+// each volume's work to the volume's coordinator. Two scanning nodes only duplicate work.
 type maintainer struct {
 	config     *Config
 	retention  *retention.Clock
@@ -82,7 +82,7 @@ func (t *maintainer) run(ctx context.Context) error {
 		changed := config.Members.Changed()
 		members := config.Members.GetSnapshot()
 		interval := config.MaintenanceInterval
-		if members.SelectOwner(coordinatorKey) == config.Self {
+		if members.SelectCoordinator(coordinatorKey) == config.Self {
 			volumeCount, err := t.scanVolumes(ctx, members)
 			t.logFailure(ctx, err, "cannot scan volumes")
 			t.logFailure(ctx, t.removeOrphanedPins(ctx, members), "cannot remove orphaned pins")
@@ -212,5 +212,5 @@ func hasLog(volume catalog.Volume) bool { return len(volume.Segments) > 0 || vol
 
 // GetCoordinator returns the node that scans the volumes, as far as this node knows.
 func (m *Manager) GetCoordinator() id.Node {
-	return m.config.Members.GetSnapshot().SelectOwner(coordinatorKey)
+	return m.config.Members.GetSnapshot().SelectCoordinator(coordinatorKey)
 }

@@ -47,7 +47,7 @@ func TestBurstDefersDestageAndRetentionButNoCommand(t *testing.T) {
 		limits, scheduler := smallLimits, scheduling.NewScheduler(nil)
 		limits.DirectQueueBytes = 0
 		f := newSerialFixture(t, volumetest.Options{Limits: limits, Scheduler: scheduler})
-		for _, node := range f.Nodes[1:] { // Simulated time then passes each stamp before its acknowledgement.
+		for _, node := range f.Nodes[1:] { // Simulated time then passes each timestamp before its acknowledgement.
 			f.Log.Network.SetDelay(f.Nodes[0].Name, node.Name, time.Millisecond)
 		}
 		target, data := f.createDisk("data"), generateData(1, int(limits.BatchBytes))

@@ -74,7 +74,7 @@ func TestWriteAfterAPauseIsInNoEarlierRestore(t *testing.T) {
 	requireSameBytes(t, generateBlock(1), f.readAt("data", beforePause)[:block.Size])
 }
 
-func TestPauseWithoutAStaleStampLeavesAllInstantsRestorable(t *testing.T) {
+func TestPauseWithoutAStaleTimestampLeavesAllInstantsRestorable(t *testing.T) {
 	for name, pausedIndex := range map[string]int{"writer": 0, "other node": 1} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, volumetest.Options{})

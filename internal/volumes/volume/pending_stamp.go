@@ -13,9 +13,9 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
 )
 
-// A restore or resize of a detached volume takes its stamp before its publish, so a root that is pinned in between lacks it
+// A restore or resize of a detached volume takes its timestamp before its publish, so a root that is pinned in between lacks it
 // at later instants. It therefore stores a catalog.PendingStamp before it reads the clock, and commits only if that remains.
-// A reader of an unpublished instant waits for the commit, or deletes the record, which forces a later stamp.
+// A reader of an unpublished instant waits for the commit, or deletes the record, which forces a later timestamp.
 const (
 	// pendingStampTimeout doubles with each attempt, so that readers cannot starve a slow publish.
 	pendingStampTimeout      = 2 * time.Second
@@ -23,14 +23,14 @@ const (
 	pendingStampPollInterval = 20 * time.Millisecond
 )
 
-var errStampRevoked = errors.New("another command has revoked the stamp of the publish")
+var errTimestampRevoked = errors.New("another command has revoked the stamp of the publish")
 
 func hasPendingStamp(volume catalog.Volume) bool {
 	return volume.PendingStamp.ID != 0 && volume.PendingStamp.Epoch == volume.Epoch
 }
 
-// publishWithStamp calls publish with the record of volume and a new PendingStamp, until it does not return errStampRevoked.
-func (f *Flusher) publishWithStamp(ctx context.Context, volume catalog.Volume, publish func(catalog.Volume) error) error {
+// publishWithTimestamp calls publish with the record of volume and a new PendingStamp, until it does not return errTimestampRevoked.
+func (f *Flusher) publishWithTimestamp(ctx context.Context, volume catalog.Volume, publish func(catalog.Volume) error) error {
 	for pending := (catalog.PendingStamp{Epoch: volume.Epoch, ID: id.NewRandom[id.Pin]()}); ; pending.Attempt++ {
 		// Two commands that replaced each other's record at once would never commit.
 		if pending.Attempt > 0 {
@@ -45,23 +45,23 @@ func (f *Flusher) publishWithStamp(ctx context.Context, volume catalog.Volume, p
 		if err == nil {
 			err = publish(updated)
 		}
-		if !errors.Is(err, errStampRevoked) {
+		if !errors.Is(err, errTimestampRevoked) {
 			return err
 		}
 	}
 }
 
-// commitStamp removes pending from volume in the transaction that publishes at stamp. It fails if
+// commitTimestamp removes pending from volume in the transaction that publishes at timestamp. It fails if
 // a reader may have seen a later instant: one that has revoked pending, or one that a trim has published.
-func commitStamp(volume *catalog.Volume, pending catalog.PendingStamp, stamp clock.Timestamp) error {
-	if volume.PendingStamp != pending || volume.PublishedTime > stamp {
-		return errStampRevoked
+func commitTimestamp(volume *catalog.Volume, pending catalog.PendingStamp, timestamp clock.Timestamp) error {
+	if volume.PendingStamp != pending || volume.PublishedTime > timestamp {
+		return errTimestampRevoked
 	}
 	volume.PendingStamp = catalog.PendingStamp{}
 	return nil
 }
 
-// resolvePendingStamp returns once the stamp that is pending at the call, if any, is committed or revoked.
+// resolvePendingStamp returns once the timestamp that is pending at the call, if any, is committed or revoked.
 func (f *Flusher) resolvePendingStamp(ctx context.Context, volumeID id.Volume) error {
 	volume, err := f.config.Catalog.GetVolume(ctx, volumeID)
 	if err != nil || !hasPendingStamp(volume) {
@@ -90,7 +90,7 @@ func (f *Flusher) resolvePendingStamp(ctx context.Context, volumeID id.Volume) e
 
 // resizeDetachedVolume publishes the resize of request at the present. volume has no log.
 func (f *Flusher) resizeDetachedVolume(ctx context.Context, volume catalog.Volume, request flushRequest) error {
-	return f.publishWithStamp(ctx, volume, func(volume catalog.Volume) error {
+	return f.publishWithTimestamp(ctx, volume, func(volume catalog.Volume) error {
 		reading, err := clock.ReadConfirmed(ctx, f.config.Clock)
 		if err != nil {
 			return err
@@ -108,7 +108,7 @@ func (f *Flusher) resizeDetachedVolume(ctx context.Context, volume catalog.Volum
 		change.Index.Time = max(volume.PublishedTime, now)
 		checkVolume := change.Mutate
 		change.Mutate = func(current *catalog.Volume) error {
-			return cmp.Or(checkVolume(current), commitStamp(current, volume.PendingStamp, change.Index.Time))
+			return cmp.Or(checkVolume(current), commitTimestamp(current, volume.PendingStamp, change.Index.Time))
 		}
 		return publisher.Publish(ctx, nil, change)
 	})

@@ -109,7 +109,7 @@ func (p *pinner) pinTime(ctx context.Context, volume catalog.Volume, instant clo
 		return pinnedState{}, err
 	}
 	if instant == 0 || instant > volume.PublishedTime {
-		// A restore or resize that is not pending now takes a stamp after the instant.
+		// A restore or resize that is not pending now takes a timestamp after the instant.
 		if err := p.flusher.resolvePendingStamp(ctx, volume.ID); err != nil {
 			return pinnedState{}, err
 		}

@@ -36,11 +36,11 @@ func (l *Lifecycle) PromoteHead(
 			return err
 		}
 		head := source.Head
-		stamp := max(head.Watermark+1, now.Latest)
+		timestamp := max(head.Watermark+1, now.Latest)
 		// CreatedAt precedes the history, because a group restore skips the volumes that were created after its instant.
 		volume := catalog.Volume{
 			ID: id.NewRandom[id.Volume](), Name: source.Name, Retention: head.Retention, Labels: head.Labels, Has512ByteSectors: head.Has512ByteSectors,
-			CreatedAt: head.EarliestTime, EarliestTime: head.EarliestTime, PublishedTime: stamp, Leaving: catalog.UnrecordedPromotion,
+			CreatedAt: head.EarliestTime, EarliestTime: head.EarliestTime, PublishedTime: timestamp, Leaving: catalog.UnrecordedPromotion,
 			FormerIDs: []id.Volume{source.Volume}, // A Kubernetes claim waits for a volume that has arrived, instead of getting an empty one.
 		}
 		delete(volume.Labels, claimlabels.GrantLabel) // Only this cluster's operators choose its namespace.
@@ -48,16 +48,16 @@ func (l *Lifecycle) PromoteHead(
 			return err
 		}
 		volume.StartLineage()
-		for _, refused := range append(head.RefusedTimes, clock.Interval{Earliest: head.Watermark + 1, Latest: stamp - 1}) {
-			refused = clock.Interval{Earliest: max(refused.Earliest, head.EarliestTime), Latest: min(refused.Latest, stamp-1)}
+		for _, refused := range append(head.RefusedTimes, clock.Interval{Earliest: head.Watermark + 1, Latest: timestamp - 1}) {
+			refused = clock.Interval{Earliest: max(refused.Earliest, head.EarliestTime), Latest: min(refused.Latest, timestamp-1)}
 			if refused.Earliest <= refused.Latest {
 				volume.AddAmbiguousTimes(refused)
 			}
 		}
 		volume.SkipOpenLossEpochs()
-		event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: "to " + source.Time.String() + "; promotion of a standby"}
-		change := timeindex.Change{Time: stamp, SizeBytes: volume.SizeBytes, RestoreTo: view, Events: []timeindex.Event{event}}
-		if err := clock.WaitUntilPast(ctx, l.config.Clock, stamp); err != nil {
+		event := timeindex.Event{Time: timestamp, Kind: timeindex.EventRestore, Detail: "to " + source.Time.String() + "; promotion of a standby"}
+		change := timeindex.Change{Time: timestamp, SizeBytes: volume.SizeBytes, RestoreTo: view, Events: []timeindex.Event{event}}
+		if err := clock.WaitUntilPast(ctx, l.config.Clock, timestamp); err != nil {
 			return err
 		}
 		return l.destage.ExtendRoot(ctx, head.Root, nil, change, func(root block.Hash, requireFloor catalog.Option) error {

@@ -127,7 +127,7 @@ func (p *peerClient) callWhilePublishing(ctx context.Context, node id.Node, volu
 // callWhileUp also ends once node is down or partly connected, because a node that is cut off from others still answers probes.
 func (p *peerClient) callWhileUp(ctx context.Context, node id.Node, method transport.Method, request any) error {
 	return p.callWithWatch(ctx, node, method, request, func(ctx context.Context) {
-		ctx, cancel := membership.BindToNode(ctx, p.config.Members, node, membership.Node.CanOwnWork, errNoWriter)
+		ctx, cancel := membership.BindToNode(ctx, p.config.Members, node, membership.Node.CanCoordinate, errNoWriter)
 		defer cancel(nil)
 		<-ctx.Done()
 	})

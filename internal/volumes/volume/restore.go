@@ -131,14 +131,14 @@ func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, pl
 	restore := catalog.VolumeRestore{
 		To: source.time, FencedEpoch: request.getEpoch(unfenced), PlanID: request.PlanID, RequestRevision: cmp.Or(plan.record.Revision, volume.Revision),
 	}
-	err = r.fencer.flusher.publishWithStamp(ctx, volume, func(volume catalog.Volume) (err error) {
+	err = r.fencer.flusher.publishWithTimestamp(ctx, volume, func(volume catalog.Volume) (err error) {
 		undoTime, err = r.publishRestore(ctx, volume, restore, source.pin, view, requirePlan)
 		return err
 	})
 	return undoTime, err
 }
 
-// publishRestore stamps and publishes restore, or returns errStampRevoked.
+// publishRestore timestamps and publishes restore, or returns errTimestampRevoked.
 func (r *Restorer) publishRestore(
 	ctx context.Context, volume catalog.Volume, restore catalog.VolumeRestore, pin catalog.Pin, view *timeindex.View, requirePlan catalog.Option,
 ) (undoTime clock.Timestamp, err error) {
@@ -154,27 +154,27 @@ func (r *Restorer) publishRestore(
 	if err != nil {
 		return 0, err
 	}
-	stamp := max(volume.PublishedTime+1, now.Latest)
-	restore.Time, restore.UndoTime, restore.Sequence = stamp, stamp-1, volume.PublishedSequence
+	timestamp := max(volume.PublishedTime+1, now.Latest)
+	restore.Time, restore.UndoTime, restore.Sequence = timestamp, timestamp-1, volume.PublishedSequence
 	// The state before a repeated restore is the restored one, so only the first one's undo time undoes anything.
 	last := volume.LastRestore
 	isUndoRetained := last.UndoTime >= volume.EarliestTime && volume.FindExpiredTimes(last.UndoTime).IsZero()
 	if last.To == restore.To && last.Sequence == restore.Sequence && isUndoRetained {
 		restore.UndoTime = last.UndoTime
 	}
-	event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: "to " + restore.To.String() + formatUndoDetail(restore.UndoTime)}
+	event := timeindex.Event{Time: timestamp, Kind: timeindex.EventRestore, Detail: "to " + restore.To.String() + formatUndoDetail(restore.UndoTime)}
 	isAmbiguous := false
 	err = publisher.Publish(ctx, nil, destage.Change{
-		Index:   timeindex.Change{Time: stamp, RestoreTo: view, Events: []timeindex.Event{event}},
+		Index:   timeindex.Change{Time: timestamp, RestoreTo: view, Events: []timeindex.Event{event}},
 		Options: []catalog.Option{catalog.RequirePin(pin.ID), requirePlan},
 		Mutate: func(volume *catalog.Volume) error {
 			// The record has restore already if the reply to this transaction was lost.
-			if err := commitStamp(volume, pending, stamp); err != nil && volume.LastRestore != restore {
+			if err := commitTimestamp(volume, pending, timestamp); err != nil && volume.LastRestore != restore {
 				return err
 			}
 			volume.LastRestore, volume.RestoreFence = restore, catalog.RestoreFence{}
 			volume.Imports = destage.MergeImports(volume.Imports, pin.Imports)
-			_, isAmbiguous = datapath.MarkAmbiguousTimes(volume, now, stamp)
+			_, isAmbiguous = datapath.MarkAmbiguousTimes(volume, now, timestamp)
 			return nil
 		},
 	})
@@ -184,7 +184,7 @@ func (r *Restorer) publishRestore(
 	if isAmbiguous {
 		return restore.UndoTime, nil
 	}
-	return restore.UndoTime, clock.WaitUntilPast(ctx, r.config.Clock, stamp)
+	return restore.UndoTime, clock.WaitUntilPast(ctx, r.config.Clock, timestamp)
 }
 
 func (r *Restorer) previewRestore(ctx context.Context, name string, source pinnedState) (changedBytes uint64, err error) {

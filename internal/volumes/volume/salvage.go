@@ -17,8 +17,8 @@ const salvageAction = "salvage a volume"
 // It also accepts the loss of the patches that the partial writes in the log need.
 //
 // The instants at which lost writes may have existed are refused afterwards. With
-// acceptInexactTimes, those and all other ambiguous instants of the past select writes by their stamps.
-// Future ones stay ambiguous, because a writer acknowledges writes before their stamps within such a range.
+// acceptInexactTimes, those and all other ambiguous instants of the past select writes by their timestamps.
+// Future ones stay ambiguous, because a writer acknowledges writes before their timestamps within such a range.
 func (f *Fencer) Salvage(ctx context.Context, name string, acceptInexactTimes bool) (info Info, err error) {
 	defer translateError(&err)
 	volume, err := f.registry.getVolume(ctx, name)

@@ -63,9 +63,9 @@ func (s *Snapshots) CreateGroupSnapshot(ctx context.Context, selection Selection
 	return snapshots, s.config.Catalog.CommitSnapshotGroup(ctx, groupID)
 }
 
-// isInFuture reports whether a step of cluster time has left stamp ahead of the present.
-func (s *Snapshots) isInFuture(stamp clock.Timestamp) bool {
-	return stamp > s.config.Clock.ReadInterval().Latest
+// isInFuture reports whether a step of cluster time has left timestamp ahead of the present.
+func (s *Snapshots) isInFuture(timestamp clock.Timestamp) bool {
+	return timestamp > s.config.Clock.ReadInterval().Latest
 }
 
 func (s *Snapshots) listSelectedVolumes(ctx context.Context, selection Selection) (volumes []Info, err error) {

@@ -51,7 +51,7 @@ func TestInstantsOfAWriterThatMissedAStepAreRefused(t *testing.T) {
 				f.waitUntilStepIsStored()
 				f.Clock.Advance(time.Minute)
 
-				// The stamp is on the wrong side of misordered.
+				// The timestamp is on the wrong side of misordered.
 				misordered := f.readInstant()
 				if target.writeData(0, generateBlock(2)); step < 0 {
 					misordered = f.readInstant()
@@ -102,7 +102,7 @@ func TestEachRecoveryRefusesTheInstantsOfAWriterThatStillMissesAStep(t *testing.
 }
 
 // cutWriterFromVoters makes node 0 miss all steps. From cluster version 3, the log's members refuse its
-// writes unless they have missed the steps too, which has the same effect on the stamps as version 2.
+// writes unless they have missed the steps too, which has the same effect on the timestamps as version 2.
 func (f *fixture) cutWriterFromVoters() {
 	f.Log.Members.SetClusterVersion(version.Cluster2)
 	f.Nodes[0].Clock.IsCutOff.Store(true)

@@ -50,7 +50,7 @@ func (t *Trimmer) ApplyRetention(ctx context.Context) error {
 // It returns ErrPoolFull if one of them stays unpublished for lack of space.
 func (t *Trimmer) PublishDirectWrites(ctx context.Context) error {
 	return t.runForHeldLogs(ctx, func(volume catalog.Volume) error {
-		return annotateMaintenanceError(volume, t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true}))
+		return annotateMaintenanceError(volume, t.flusher.flushOnCoordinator(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true}))
 	})
 }
 
@@ -85,9 +85,9 @@ func (t *Trimmer) maintainVolume(ctx context.Context, volume catalog.Volume, hor
 	case isExpired(volume, horizon):
 		err = t.lifecycle.purgeVolume(ctx, volume)
 	case isTrimmable(volume) && horizon > volume.EarliestTime:
-		err = t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, TrimBefore: horizon, Retention: volume.Retention})
+		err = t.flusher.flushOnCoordinator(ctx, flushRequest{Volume: volume.ID, TrimBefore: horizon, Retention: volume.Retention})
 	case hasLog(volume):
-		err = ignoreFullPool(t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true, IsOptional: isPublishOptional}))
+		err = ignoreFullPool(t.flusher.flushOnCoordinator(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true, IsOptional: isPublishOptional}))
 	}
 	return annotateMaintenanceError(volume, err)
 }

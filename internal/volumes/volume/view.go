@@ -79,7 +79,7 @@ func (v *Views) FindViewNode(ctx context.Context, request AttachAtRequest, candi
 			continue
 		}
 		member, _ := v.config.Members.GetSnapshot().GetNode(node)
-		if member.CanOwnWork() && v.peers.checkTargetNode(node) == nil && v.peers.callOptionalNode(ctx, node, pingMethod, empty{}) == nil {
+		if member.CanCoordinate() && v.peers.checkTargetNode(node) == nil && v.peers.callOptionalNode(ctx, node, pingMethod, empty{}) == nil {
 			return node, nil
 		}
 	}

@@ -22,8 +22,8 @@ const (
 
 func (n *Node) getCopyPath() string { return filepath.Join(n.directory, "older-copy") }
 
-// EraseData empties the data directories of nodes that are down.
-func (c *Cluster) EraseData(nodes ...*Node) {
+// DeleteData empties the data directories of nodes that are down.
+func (c *Cluster) DeleteData(nodes ...*Node) {
 	for _, node := range nodes {
 		require.NoError(c.t, os.RemoveAll(node.DataDirectory))
 	}

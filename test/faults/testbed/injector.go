@@ -33,7 +33,7 @@ var failures = []fault{
 		i.cluster.SignalNodes(syscall.SIGSTOP, targets...)
 		return func() { i.cluster.SignalNodes(syscall.SIGCONT, targets...) }
 	}},
-	{name: "empty-disk", damagesData: true, inject: restartAfter((*Cluster).KillNodes, (*Cluster).EraseData)},
+	{name: "empty-disk", damagesData: true, inject: restartAfter((*Cluster).KillNodes, (*Cluster).DeleteData)},
 	{name: "older-disk", damagesData: true, inject: restartAfter((*Cluster).KillNodes, (*Cluster).RollBackData)},
 	{name: "flip-bits", damagesData: true, inject: (*Injector).flipBits},
 	{name: "power-loss", needsNamespaces: true, inject: restartAfter((*Cluster).CutPower)},

@@ -77,7 +77,7 @@ func (i *Injector) RunMovedVoterRound() {
 	i.sleepUpTo(time.Duration(25<<i.random.IntN(5)) * time.Millisecond)
 	i.cluster.KillNodes(lost...)
 	i.cluster.RollBackData(lost...)
-	i.cluster.EraseData(erased...)
+	i.cluster.DeleteData(erased...)
 	i.cluster.StartNodes(lost...)
 
 	i.sleepUpTo(3 * time.Second)
@@ -163,7 +163,7 @@ func (i *Injector) swapDisks(targets []*Node) (heal func()) {
 func (i *Injector) unmountDisks(targets []*Node) (heal func()) {
 	i.cluster.KillNodes(targets...)
 	i.cluster.SaveData(targets...)
-	i.cluster.EraseData(targets...)
+	i.cluster.DeleteData(targets...)
 	return i.runMisconfigured(targets, func() { i.cluster.RollBackData(targets...) })
 }
 

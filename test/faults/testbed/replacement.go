@@ -40,7 +40,7 @@ func (c *Cluster) StartReplacement(node *Node, isDestroyed bool) (finish func())
 			require.True(c.t, node.command.ProcessState.Success(), "node %s ended with %s", node, node.command.ProcessState)
 		}
 		node.command, node.isLeaving = nil, false
-		c.EraseData(node)
+		c.DeleteData(node)
 		c.SaveData(node) // The disk of a removed node must never return.
 		c.StartNodes(node)
 	}

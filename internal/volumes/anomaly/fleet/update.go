@@ -53,8 +53,8 @@ func (m *Monitor) updateResults(ctx context.Context, volumes []catalog.Volume, p
 		case result.isCurrent(record) && !needsPublish:
 			results[record.ID] = result
 		default:
-			owner := members.SelectOwner(uint64(record.ID))
-			tasksByNode[owner] = append(tasksByNode[owner], newTask(record, result, needsPublish))
+			volumeCoordinator := members.SelectCoordinator(uint64(record.ID))
+			tasksByNode[volumeCoordinator] = append(tasksByNode[volumeCoordinator], newTask(record, result, needsPublish))
 		}
 	}
 	var mutex sync.Mutex

@@ -80,9 +80,9 @@ func callShard[Response, Request any](
 			if rank == 0 {
 				return members.SelectSpreadOwner(key, shardIndex, shardCount)
 			}
-			return members.SelectOwner(key + uint64(rank*maxShardCount+shardIndex))
+			return members.SelectCoordinator(key + uint64(rank*maxShardCount+shardIndex))
 		})
-		callContext, cancel := membership.BindToNode(ctx, g.config.Members, node, membership.Node.CanOwnWork, transport.ErrUnreachable)
+		callContext, cancel := membership.BindToNode(ctx, g.config.Members, node, membership.Node.CanCoordinate, transport.ErrUnreachable)
 		defer cancel(nil)
 		response, err = transport.CallMonitored[Response](callContext, g.config.Endpoint, node, shardTimeout, method, request)
 		if err != nil && callContext.Err() != nil && ctx.Err() == nil {

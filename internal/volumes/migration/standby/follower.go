@@ -56,7 +56,7 @@ func (s *Service) runFollowers(ctx context.Context) error {
 	running := map[feed]context.CancelFunc{}
 	for retry.SleepAligned(ctx, assignmentInterval) == nil {
 		members, standbys := s.Members.GetSnapshot(), s.Records.cachedStandbys.getFeeds()
-		isOwned := func(standby feed) bool { return members.SelectOwner(uint64(standby.Volume)) == s.Self }
+		isOwned := func(standby feed) bool { return members.SelectCoordinator(uint64(standby.Volume)) == s.Self }
 		for standby, cancel := range running {
 			if standbys[standby.ID] != standby || !isOwned(standby) {
 				cancel()

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A standby is a pin and not a volume. It has no epoch, no writer and no imports.
 //   - Every block that a head or a guard retains has had three copies in this cluster, and every page was parsed.
-//   - A head has every write stamped through its watermark.
+//   - A head has every write timestamped through its watermark.
 //   - The first state that a standby received for an instant stays readable for its minimum retention,
 //     whatever the source sends later. A head that would change it leaves the previous one as a guard.
 //   - No request of a peer shortens or deletes a standby.

@@ -3,16 +3,16 @@
 // A write is compressed on the caller's goroutine, and then passes the stages of its Writer:
 //  1. admissionQueue, the only place where it can be delayed or refused.
 //  2. stager, which puts the blocks of a direct write in the pool, and passes other writes on.
-//  3. sequencer, which stamps and logs it, and acknowledges it on the goroutine that receives the log's quorum.
+//  3. sequencer, which timestamps and logs it, and acknowledges it on the goroutine that receives the log's quorum.
 //  4. logTail, from which reads see it. The tail indexes the log, and caches payloads while the node has memory for them.
 //  5. destager, which hashes, puts and publishes it when the node's scheduler permits.
 //
 // Invariants:
 //   - Writes are admitted in their order of arrival, with their memory, log space and pool space reserved.
 //   - No write of a closed connection is admitted after another connection's write that followed the close.
-//   - Stamps increase strictly with the sequence, and are never before the issue of a write.
-//   - A request is acknowledged after it is durable and cluster time has passed its stamp,
-//     unless the catalog records that stamp as ambiguous.
+//   - Timestamps increase strictly with the sequence, and are never before the issue of a write.
+//   - A request is acknowledged after it is durable and cluster time has passed its timestamp,
+//     unless the catalog records that timestamp as ambiguous.
 //   - A request becomes visible to reads atomically, just before it is acknowledged.
 //   - A read succeeds only if the log's members have confirmed the writer since it arrived.
 //   - A write never waits for a read, and the lock is never held during I/O or hashing.

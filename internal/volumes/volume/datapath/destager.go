@@ -50,7 +50,7 @@ type destager struct {
 	stager    *stager
 	sequencer *sequencer
 	tail      *logTail
-	hold      *holdKeeper
+	gcHold    *gcHoldKeeper
 	space     *spaceGate
 	// onVolumeChanged receives each adopted volume record. It runs under the mutex.
 	onVolumeChanged func(catalog.Volume)
@@ -80,10 +80,10 @@ type publisherJob struct {
 	result chan error
 }
 
-// barrier is a position in the order of writes. All later writes have a greater stamp.
+// barrier is a position in the order of writes. All later writes have a greater timestamp.
 type barrier struct {
-	sequence id.Sequence
-	stamp    clock.Timestamp
+	sequence  id.Sequence
+	timestamp clock.Timestamp
 }
 
 // flushWrites implements Writer.Flush. It waits for the old index pages of another cluster itself, because the publisher must not.
@@ -129,14 +129,14 @@ func (d *destager) attemptFlush(ctx context.Context, change destage.Change, mode
 		if err := d.publisher.Reload(d.ctx); err != nil {
 			return err
 		}
-		if err := d.sequencer.confirmStamps(d.ctx, position.stamp); err != nil {
+		if err := d.sequencer.confirmTimestamps(d.ctx, position.timestamp); err != nil {
 			return err
 		}
-		if change.Index.Time = position.stamp; skipsTail {
+		if change.Index.Time = position.timestamp; skipsTail {
 			change.Index.Time = d.publisher.GetVolume().PublishedTime
 		}
 		change.Index.TrimBefore = min(change.Index.TrimBefore, change.Index.Time)
-		_ = d.hold.updateHold() // A GC cycle may follow at once. runHoldUpdater retries a failure.
+		_ = d.gcHold.updateGCHold() // A GC cycle may follow at once. runGCHoldUpdater retries a failure.
 		if change.DropsHistory() {
 			return d.publisher.Publish(pool.WithRemoteWaitLimit(d.ctx), nil, change)
 		}
@@ -199,7 +199,7 @@ func (d *destager) freezeStartedWrites(ctx context.Context) (barrier, error) {
 		return barrier{}, err
 	}
 	d.mutex.Lock()
-	position := barrier{sequence: d.sequencer.sequenced, stamp: d.sequencer.takeBarrierStamp()}
+	position := barrier{sequence: d.sequencer.sequenced, timestamp: d.sequencer.takeBarrierTimestamp()}
 	d.mutex.Unlock()
 	d.stager.dispatchWrites()
 	if err := d.waitUntilAcknowledged(ctx, position.sequence); err != nil {
@@ -298,7 +298,7 @@ func (d *destager) storeBatch(batch *frozenBatch) error {
 		d.space.isTailRefused = d.tail.hasBatch(batch)
 		d.broadcastChange()
 		d.mutex.Unlock()
-		err = errors.Join(err, d.hold.renewReferences(d.addViewCheck))
+		err = errors.Join(err, d.gcHold.renewReferences(d.addViewCheck))
 	}
 	if err != nil {
 		// The next attempt needs a newer view if this one was collected.
@@ -307,7 +307,7 @@ func (d *destager) storeBatch(batch *frozenBatch) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// The hold must advance even if no direct put succeeds.
-	d.hold.generation = max(d.hold.generation, stored.GetGeneration())
+	d.gcHold.generation = max(d.gcHold.generation, stored.GetGeneration())
 	if d.tail.hasBatch(batch) {
 		batch.stored, batch.isStoring, d.space.isTailRefused = stored, false, false
 		d.batchStored.notify()
@@ -339,8 +339,8 @@ func (d *destager) runPublisher() {
 func (d *destager) publishStoredPrefix(step string, publish func([]*destage.StoredBatch) error) {
 	d.retryUntilStopped(step, func() error {
 		return d.usePublisher(func() error {
-			prefix, lastStamp := d.listStoredPrefix()
-			if err := d.sequencer.confirmStamps(d.ctx, lastStamp); err != nil {
+			prefix, lastTimestamp := d.listStoredPrefix()
+			if err := d.sequencer.confirmTimestamps(d.ctx, lastTimestamp); err != nil {
 				return err
 			}
 			return publish(prefix)
@@ -414,23 +414,23 @@ func (d *destager) installPublishedState() error {
 		d.batchStored.notify()
 	}
 	d.onVolumeChanged(volume)
-	if d.hold.mayBeRecorded {
-		d.hold.updateNeeded.notify()
+	if d.gcHold.mayBeRecorded {
+		d.gcHold.updateNeeded.notify()
 	}
 	d.broadcastChange()
 	return nil
 }
 
-func (d *destager) listStoredPrefix() (prefix []*destage.StoredBatch, lastStamp clock.Timestamp) {
+func (d *destager) listStoredPrefix() (prefix []*destage.StoredBatch, lastTimestamp clock.Timestamp) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, batch := range d.tail.frozen {
 		if batch.stored == nil {
 			break
 		}
-		prefix, lastStamp = append(prefix, batch.stored), batch.GetLastStamp()
+		prefix, lastTimestamp = append(prefix, batch.stored), batch.GetLastTimestamp()
 	}
-	return prefix, lastStamp
+	return prefix, lastTimestamp
 }
 
 // addViewCheck returns image with options that make the get of a collected block fail once image.View

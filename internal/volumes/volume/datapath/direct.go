@@ -61,8 +61,8 @@ type directGroup struct {
 	flow *scheduling.Flow
 	// references has the reference records of each request, once the group is stored.
 	references [][][]byte
-	// hold and generation are the confirmed GC hold and the lowest stamp, from before the put.
-	hold       id.GCHold
+	// gcHold and generation are the confirmed GC hold and the lowest stamp, from before the put.
+	gcHold     id.GCHold
 	generation id.Generation
 	// useCount counts the queue and the pending requests that use the buffers of requests.
 	useCount int
@@ -72,7 +72,7 @@ type directGroup struct {
 type stager struct {
 	*writerCore
 	sequencer    *sequencer
-	hold         *holdKeeper
+	gcHold       *gcHoldKeeper
 	bulk         *bulkGate
 	hasDeepQueue atomic.Bool
 	// largeRunBytes is the length of the writes since the last of at most maxCommitBytes.
@@ -178,13 +178,13 @@ func (s *stager) isFull() bool {
 func (s *stager) canPutDirectly() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.hold.confirmed != 0 && time.Now().After(s.suspendedUntil)
+	return s.gcHold.confirmed != 0 && time.Now().After(s.suspendedUntil)
 }
 
 // stageRequest requires the mutex.
 func (s *stager) stageRequest(added request) {
 	if count := len(s.groups); count == 0 || s.groups[count-1].state != groupOpen {
-		group := &directGroup{hold: s.hold.confirmed, generation: s.hold.generation, useCount: 1}
+		group := &directGroup{gcHold: s.gcHold.confirmed, generation: s.gcHold.generation, useCount: 1}
 		if added.buffer == nil {
 			group.state = groupUnstored
 		}
@@ -247,7 +247,7 @@ func (s *stager) completeGroup(group *directGroup, references [][][]byte, genera
 		group.state, s.suspendedUntil = groupUnstored, time.Now().Add(s.retryDelay)
 	} else {
 		group.state, group.references, group.generation = groupStored, references, generation
-		s.hold.generation = max(s.hold.generation, generation)
+		s.gcHold.generation = max(s.gcHold.generation, generation)
 		s.retryDelay /= 2
 	}
 	s.sequenceReadyGroups()
@@ -259,7 +259,7 @@ func (s *stager) sequenceReadyGroups() {
 	readyCount := 0
 	for ; readyCount < len(s.groups) && s.groups[readyCount].state >= groupStored; readyCount++ {
 		group := s.groups[readyCount]
-		isProtected := group.state == groupStored && group.hold != 0 && group.hold == s.hold.confirmed
+		isProtected := group.state == groupStored && group.gcHold != 0 && group.gcHold == s.gcHold.confirmed
 		for index, staged := range group.requests {
 			switch {
 			case staged.buffer == nil:
@@ -272,7 +272,7 @@ func (s *stager) sequenceReadyGroups() {
 			s.sequencer.sequenceRequest(staged)
 		}
 		if isProtected {
-			s.hold.addReferences(group.generation, s.sequencer.sequenced)
+			s.gcHold.addReferences(group.generation, s.sequencer.sequenced)
 			s.config.Budget.directBytes.Add(float64(group.byteCount))
 		}
 		s.stagedBytes -= group.byteCount

@@ -21,7 +21,7 @@ type request struct {
 	offset, end  block.Offset
 	payloads     [][]byte
 	lastSequence id.Sequence
-	stamp        clock.Timestamp
+	timestamp    clock.Timestamp
 	done         func(error)
 	dataBytes    int
 	isBulk       bool
@@ -54,15 +54,15 @@ func estimateTransferMemory(dataBytes int) int64 {
 	return copyCount * int64(min(dataBytes, maxBytesInFlight))
 }
 
-// sequencer stamps the admitted writes, appends them to the log, and acknowledges them in that order.
+// sequencer timestamps the admitted writes, appends them to the log, and acknowledges them in that order.
 type sequencer struct {
 	*writerCore
-	tail  *logTail
-	hold  *holdKeeper
-	space *spaceGate
-	bulk  *bulkGate
-	// stampPending wakes runCommitWaiter.
-	stampPending signal
+	tail   *logTail
+	gcHold *gcHoldKeeper
+	space  *spaceGate
+	bulk   *bulkGate
+	// timestampPending wakes runCommitWaiter.
+	timestampPending signal
 	// queuedBytes is the length of the writes that are admitted and not yet acknowledged.
 	queuedBytes atomic.Int64
 
@@ -70,8 +70,8 @@ type sequencer struct {
 	completionMutex sync.Mutex
 	completions     []func(error)
 
-	lastStamp clock.Timestamp
-	clock     clockState
+	lastTimestamp clock.Timestamp
+	clock         clockState
 	// The sequences satisfy tail.published <= tail.acknowledged <= durable <= sequenced.
 	sequenced, durable id.Sequence
 	pending            []request
@@ -79,9 +79,9 @@ type sequencer struct {
 
 // sequenceRequest requires the mutex.
 func (s *sequencer) sequenceRequest(added request) {
-	added.stamp = s.takeStamp()
+	added.timestamp = s.takeTimestamp()
 	for _, payload := range added.payloads {
-		record.SetTime(payload, added.stamp)
+		record.SetTime(payload, added.timestamp)
 	}
 	cost, class := added.estimateCost(), s.bulk.selectLogClass()
 	if added.group != nil {
@@ -90,12 +90,12 @@ func (s *sequencer) sequenceRequest(added request) {
 	}
 	transferBytes := estimateTransferMemory(added.dataBytes)
 	s.tail.addUsage(cost, added.reservedBytes-transferBytes)
-	stamp := writelog.Stamp{Time: added.stamp, LastStep: s.clock.lastStep}
-	added.lastSequence, added.reservedBytes = s.log.AppendStamped(class, stamp, added.payloads...), transferBytes
-	s.space.holdUntilPublished(&added)
+	timestamp := writelog.ClockReading{Time: added.timestamp, LastStep: s.clock.lastStep}
+	added.lastSequence, added.reservedBytes = s.log.AppendTimestamped(class, timestamp, added.payloads...), transferBytes
+	s.space.keepUntilPublished(&added)
 	s.sequenced, s.pending = added.lastSequence, append(s.pending, added)
 	if added.isBulk {
-		s.hold.requireThrough(s.sequenced)
+		s.gcHold.requireThrough(s.sequenced)
 	}
 }
 
@@ -108,8 +108,8 @@ func (s *sequencer) acknowledgeRequests(durable id.Sequence) {
 	earliest := s.config.Clock.ReadInterval().Earliest
 	for index := 0; index < len(s.pending) && s.pending[index].lastSequence <= s.durable && s.ctx.Err() == nil; index++ {
 		request := &s.pending[index]
-		if !s.clock.canAcknowledge(request.stamp, earliest) {
-			s.stampPending.notify()
+		if !s.clock.canAcknowledge(request.timestamp, earliest) {
+			s.timestampPending.notify()
 			break
 		}
 		if err := s.applyRequest(request); err != nil {

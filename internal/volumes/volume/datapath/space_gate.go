@@ -147,8 +147,8 @@ func (g *spaceGate) saveRate(volume *catalog.Volume) {
 	}
 }
 
-// holdUntilPublished takes over the reservation of a sequenced request. logTail counts its log space from now on.
-func (g *spaceGate) holdUntilPublished(sequenced *request) {
+// keepUntilPublished takes over the reservation of a sequenced request. logTail counts its log space from now on.
+func (g *spaceGate) keepUntilPublished(sequenced *request) {
 	g.account.AddUsage(space.Amount{LogBytes: -sequenced.spaceBytes})
 	if sequenced.group != nil {
 		g.account.NoteStored(sequenced.spaceBytes)

@@ -30,7 +30,7 @@ type Writer struct {
 	tail      logTail
 	destager  destager
 
-	hold           holdKeeper
+	gcHold         gcHoldKeeper
 	space          spaceGate
 	sizeBytes      atomic.Uint64
 	isCheckingZero atomic.Bool
@@ -53,16 +53,16 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	w.space = spaceGate{writerCore: core, account: config.Budget.space}
 	w.admission = admissionQueue{writerCore: core, space: &w.space, tail: &w.tail, stager: &w.stager, payloads: memory.Payloads.NewAccount()}
 	w.admission.bulk.flow = config.Scheduler.NewFlow(scheduling.ClassBulk)
-	w.stager = stager{writerCore: core, sequencer: &w.sequencer, hold: &w.hold, bulk: &w.admission.bulk}
-	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, space: &w.space, bulk: &w.admission.bulk, stampPending: newSignal()}
+	w.stager = stager{writerCore: core, sequencer: &w.sequencer, gcHold: &w.gcHold, bulk: &w.admission.bulk}
+	w.sequencer = sequencer{writerCore: core, tail: &w.tail, gcHold: &w.gcHold, space: &w.space, bulk: &w.admission.bulk, timestampPending: newSignal()}
 	w.sequencer.clock = clockState{recordSlot: semaphore.NewWeighted(1)}
 	w.tail = logTail{writerCore: core, onFrozen: w.destager.startStores, account: memory.Tails.NewAccount(), share: newLogShare(), active: new(tail.Batch)}
 	w.tail.urgency.flow = config.Scheduler.NewFlow(scheduling.ClassDestage)
-	w.hold = holdKeeper{
+	w.gcHold = gcHoldKeeper{
 		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, updateNeeded: newSignal(), updateSlot: semaphore.NewWeighted(1),
 	}
 	w.destager = destager{
-		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, hold: &w.hold, space: &w.space, onVolumeChanged: w.installSettings,
+		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, gcHold: &w.gcHold, space: &w.space, onVolumeChanged: w.installSettings,
 		publisherJobs: make(chan publisherJob), payloads: config.Destage.OpenLog(w.getLogVolume),
 		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(), reloadNeeded: newSignal(),
 	}
@@ -92,7 +92,7 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 	w.workers.Go(func() { w.space.loadRateHistory(volume) })
 	w.workers.Go(w.destager.runFlusher)
 	w.workers.Go(w.sequencer.runCommitWaiter)
-	w.workers.Go(w.hold.runHoldUpdater)
+	w.workers.Go(w.gcHold.runGCHoldUpdater)
 	go func() {
 		w.destager.runPublisher()
 		w.releaseResources()
@@ -114,11 +114,11 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	}
 	volume := w.destager.publisher.GetVolume()
 	w.log, err = w.config.Log.OpenWriter(ctx, volume, writelog.Callbacks{
-		OnDurable:         w.sequencer.acknowledgeRequests,
-		OnFenced:          w.stopFenced,
-		OnDestageNeeded:   w.destager.requireRedundancy,
-		CheckNewSegment:   w.hold.checkHold,
-		RecordStaleStamps: w.sequencer.recordStaleStamps,
+		OnDurable:             w.sequencer.acknowledgeRequests,
+		OnFenced:              w.stopFenced,
+		OnDestageNeeded:       w.destager.requireRedundancy,
+		CheckNewSegment:       w.gcHold.checkGCHold,
+		RecordStaleTimestamps: w.sequencer.recordStaleTimestamps,
 	})
 	if err != nil {
 		return err
@@ -131,12 +131,12 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	w.tail.image, w.tail.published, w.tail.acknowledged = w.destager.publisher.GetImage(), volume.PublishedSequence, volume.PublishedSequence
 	w.tail.inheritBatches(batches)
 	w.tail.image.Log = &inheritedLog{source: w.config.Destage.OpenLogForReads(w.getLogVolume), tail: &w.tail, lastSequence: w.tail.acknowledged}
-	w.sequencer.sequenced, w.sequencer.durable, w.sequencer.lastStamp = w.tail.acknowledged, w.tail.acknowledged, volume.PublishedTime
+	w.sequencer.sequenced, w.sequencer.durable, w.sequencer.lastTimestamp = w.tail.acknowledged, w.tail.acknowledged, volume.PublishedTime
 	for _, batch := range batches {
-		w.sequencer.lastStamp = max(w.sequencer.lastStamp, batch.GetLastStamp())
+		w.sequencer.lastTimestamp = max(w.sequencer.lastTimestamp, batch.GetLastTimestamp())
 		w.space.inheritTail(batch.GetCost().Bytes, batch.GetLastSequence())
 	}
-	w.hold.inheritHold(volume.GCHold)
+	w.gcHold.inheritGCHold(volume.GCHold)
 	return nil
 }
 
@@ -174,7 +174,7 @@ func (w *Writer) IsReadOnly() bool { return false }
 // Stopped returns a channel that is closed once the writer is closed, aborted or fenced.
 func (w *Writer) Stopped() <-chan struct{} { return w.stopped }
 
-// Flush publishes all writes that were admitted before the call, and then change, at a stamp
+// Flush publishes all writes that were admitted before the call, and then change, at a timestamp
 // after those writes. It also adopts the changes that other nodes made to the volume record.
 func (w *Writer) Flush(ctx context.Context, change destage.Change) error {
 	return w.destager.flushWrites(ctx, change, flushUrgently)

@@ -43,7 +43,7 @@ func (p *Publisher) ReadTail(ctx context.Context) (batches []*tail.Batch, err er
 
 func (p *Publisher) readTailOnce(ctx context.Context) ([]*tail.Batch, error) {
 	var batches []*tail.Batch
-	var firstStamp clock.Timestamp
+	var firstTimestamp clock.Timestamp
 	needsBatch := true
 	err := p.service.config.Log.ReadSummaries(ctx, p.volume, p.volume.PublishedSequence+1, func(summary writelog.Summary) error {
 		header, err := record.DecodeHeader(summary.Prefix, summary.PayloadSize)
@@ -55,7 +55,7 @@ func (p *Publisher) readTailOnce(ctx context.Context) ([]*tail.Batch, error) {
 		}
 		batch := batches[len(batches)-1]
 		err = batch.AppendHeader(summary.Sequence, header)
-		needsBatch, firstStamp = !summary.Continued && batch.GetCost().Bytes >= recoveredBatchBytes, cmp.Or(firstStamp, header.Stamp)
+		needsBatch, firstTimestamp = !summary.Continued && batch.GetCost().Bytes >= recoveredBatchBytes, cmp.Or(firstTimestamp, header.Timestamp)
 		return err
 	})
 	if err != nil || len(batches) == 0 {
@@ -64,8 +64,8 @@ func (p *Publisher) readTailOnce(ctx context.Context) ([]*tail.Batch, error) {
 	for _, batch := range batches {
 		batch.Freeze()
 	}
-	stamps := clock.Interval{Earliest: firstStamp, Latest: batches[len(batches)-1].GetLastStamp()}
-	return batches, p.service.markRecoveredStamps(ctx, p.volume, stamps)
+	timestamps := clock.Interval{Earliest: firstTimestamp, Latest: batches[len(batches)-1].GetLastTimestamp()}
+	return batches, p.service.markRecoveredTimestamps(ctx, p.volume, timestamps)
 }
 
 // PublishTail publishes the records of the volume's closed segments, without a writer.
@@ -104,7 +104,7 @@ func (p *Publisher) publishPrefix(ctx context.Context, batches []*tail.Batch, fl
 	}
 	err := p.storeBatches(ctx, prefix, maxGeneration, flow, options)
 	if errors.Is(err, pool.ErrFull) {
-		return errors.Join(err, p.renewHold(ctx, batches, options))
+		return errors.Join(err, p.renewGCHold(ctx, batches, options))
 	}
 	if err != nil {
 		return err

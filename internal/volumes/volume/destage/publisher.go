@@ -41,8 +41,8 @@ func (c Change) isEmpty() bool {
 // DropsHistory reports whether c may free space in the pool.
 func (c Change) DropsHistory() bool { return c.Index.TrimBefore != 0 || !c.Index.Expire.IsZero() }
 
-// findLastStamp returns the stamp of the last entry before sequence end, or zero.
-func (c Change) findLastStamp(end id.Sequence) clock.Timestamp {
+// findLastTimestamp returns the timestamp of the last entry before sequence end, or zero.
+func (c Change) findLastTimestamp(end id.Sequence) clock.Timestamp {
 	for _, entry := range slices.Backward(c.Index.Entries) {
 		if entry.Sequence < end {
 			return entry.Time
@@ -287,7 +287,7 @@ func (p *Publisher) applyUpdate(volume *catalog.Volume, update *timeindex.Update
 	volume.EarliestTime = max(volume.EarliestTime, update.EarliestTime, change.Index.TrimBefore)
 	volume.UpdateExpiredTimes(change.Index.Expire)
 	volume.SizeBytes = max(volume.SizeBytes, change.Index.SizeBytes)
-	volume.ShrinkLostTail(change.findLastStamp)
+	volume.ShrinkLostTail(change.findLastTimestamp)
 	dropPublishedLog(volume)
 	if p.options.Annotate != nil {
 		p.options.Annotate(volume)

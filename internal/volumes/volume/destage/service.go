@@ -9,7 +9,7 @@
 //     references need no check, because the volume's GC hold lasts until they are published.
 //   - An acknowledged write is destaged even if the pool is full, into its reserve. It never
 //     takes the part of the reserve that index pages need.
-//   - A stamp is published only after the voters' clocks have confirmed it, or after the
+//   - A timestamp is published only after the voters' clocks have confirmed it, or after the
 //     volume record refuses the instants that it may misorder.
 package destage
 

@@ -8,25 +8,25 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
-// MarkOwnStaleStamps makes a volume refuse the instants that stamps of this node may misorder. It must precede their publish.
-func (s *Service) MarkOwnStaleStamps(ctx context.Context, volumeID id.Volume, stamps clock.Interval) error {
-	ranges, err := s.config.Retention.FindOwnStaleTimes(ctx, stamps)
+// MarkOwnStaleTimestamps makes a volume refuse the instants that timestamps of this node may misorder. It must precede their publish.
+func (s *Service) MarkOwnStaleTimestamps(ctx context.Context, volumeID id.Volume, timestamps clock.Interval) error {
+	ranges, err := s.config.Retention.FindOwnStaleTimes(ctx, timestamps)
 	if err != nil {
 		return err
 	}
 	return s.markAmbiguousTimes(ctx, volumeID, ranges)
 }
 
-// markRecoveredStamps is MarkOwnStaleStamps for the stamps of an earlier writer of volume.
-func (s *Service) markRecoveredStamps(ctx context.Context, volume catalog.Volume, stamps clock.Interval) error {
-	ranges, err := s.config.Retention.FindStaleTimes(ctx, getConfirmedTime(volume), stamps)
+// markRecoveredTimestamps is MarkOwnStaleTimestamps for the timestamps of an earlier writer of volume.
+func (s *Service) markRecoveredTimestamps(ctx context.Context, volume catalog.Volume, timestamps clock.Interval) error {
+	ranges, err := s.config.Retention.FindStaleTimes(ctx, getConfirmedTime(volume), timestamps)
 	if err != nil {
 		return err
 	}
 	for _, segment := range volume.Segments {
 		for _, pause := range segment.StaleTimes {
-			if pause.Overlaps(stamps) {
-				ranges = append(ranges, clock.Interval{Earliest: max(pause.Earliest, stamps.Earliest), Latest: pause.Latest})
+			if pause.Overlaps(timestamps) {
+				ranges = append(ranges, clock.Interval{Earliest: max(pause.Earliest, timestamps.Earliest), Latest: pause.Latest})
 			}
 		}
 	}
@@ -55,7 +55,7 @@ func (s *Service) markAmbiguousTimes(ctx context.Context, volumeID id.Volume, ra
 func getConfirmedTime(volume catalog.Volume) clock.Timestamp {
 	for _, ambiguous := range volume.AmbiguousTimes {
 		if ambiguous.Contains(volume.PublishedTime) {
-			// A recovery may have published the stamp, and the step that its writer misses may precede the range.
+			// A recovery may have published the timestamp, and the step that its writer misses may precede the range.
 			return 0
 		}
 	}

@@ -8,18 +8,18 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 )
 
-// Decode returns the stamp of a record and its extents in ascending order, reusing
+// Decode returns the timestamp of a record and its extents in ascending order, reusing
 // the memory of buffer. Adjacent zeroed blocks form one extent.
-func Decode(payload []byte, buffer []Extent) (stamp clock.Timestamp, extents []Extent, err error) {
+func Decode(payload []byte, buffer []Extent) (timestamp clock.Timestamp, extents []Extent, err error) {
 	header, err := DecodeHeader(payload, len(payload))
 	if err != nil {
 		return 0, nil, err
 	}
 	if header.kind == kindZero {
-		return header.Stamp, header.ListExtents(buffer), nil
+		return header.Timestamp, header.ListExtents(buffer), nil
 	}
 	extents, err = appendDataExtents(buffer[:0], payload, header.offset, header.length)
-	return header.Stamp, extents, err
+	return header.Timestamp, extents, err
 }
 
 func appendZeroExtents(extents []Extent, offset block.Offset, length uint64) []Extent {

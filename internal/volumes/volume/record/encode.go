@@ -60,9 +60,9 @@ func EncodeZero(offset block.Offset, length uint64) []byte {
 	return appendHeader(make([]byte, 0, headerSize), kindZero, offset, length)
 }
 
-// SetTime stores the stamp of a record. Compression thus runs before sequencing, outside its lock.
-func SetTime(payload []byte, stamp clock.Timestamp) {
-	binary.LittleEndian.PutUint64(payload[timeField:], uint64(stamp))
+// SetTime stores the timestamp of a record. Compression thus runs before sequencing, outside its lock.
+func SetTime(payload []byte, timestamp clock.Timestamp) {
+	binary.LittleEndian.PutUint64(payload[timeField:], uint64(timestamp))
 }
 
 func appendHeader(payload []byte, kind byte, offset block.Offset, length uint64) []byte {

@@ -11,7 +11,7 @@ import (
 
 // Header is what the first bytes and the size of a record say about it.
 type Header struct {
-	Stamp       clock.Timestamp
+	Timestamp   clock.Timestamp
 	kind        byte
 	offset      block.Offset
 	length      uint64
@@ -21,7 +21,7 @@ type Header struct {
 // GetHeader returns the header of a valid record.
 func GetHeader(payload []byte) Header {
 	return Header{
-		Stamp: clock.Timestamp(binary.LittleEndian.Uint64(payload[timeField:])), kind: payload[kindField], payloadSize: len(payload),
+		Timestamp: clock.Timestamp(binary.LittleEndian.Uint64(payload[timeField:])), kind: payload[kindField], payloadSize: len(payload),
 		offset: block.Offset(binary.LittleEndian.Uint64(payload[offsetField:])), length: binary.LittleEndian.Uint64(payload[lengthField:]),
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func applyPayload(t require.TestingT, image, payload []byte) clock.Timestamp {
-	stamp, extents, err := Decode(payload, nil)
+	timestamp, extents, err := Decode(payload, nil)
 	require.NoError(t, err)
 	for _, extent := range extents {
 		content := image[extent.Block.Offset():extent.GetEndBlock().Offset()]
@@ -29,7 +29,7 @@ func applyPayload(t require.TestingT, image, payload []byte) clock.Timestamp {
 			require.NoError(t, err)
 		}
 	}
-	return stamp
+	return timestamp
 }
 
 func TestRecordsReproduceRequests(t *testing.T) {

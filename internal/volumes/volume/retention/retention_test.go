@@ -37,8 +37,8 @@ func TestNoInstantExpiresEarly(outer *testing.T) {
 	rapid.Check(outer, func(t *rapid.T) {
 		manual, store := clocktest.NewManual(startTime), catalogtest.New(outer)
 		retention := NewClock(store, manual, manual)
-		// A write's stamp never decreases, also when cluster time does.
-		var stamp clock.Timestamp
+		// A write's timestamp never decreases, also when cluster time does.
+		var timestamp clock.Timestamp
 		writtenAt := map[clock.Timestamp]clock.Monotonic{}
 		drawDuration := func(t *rapid.T) time.Duration {
 			return time.Duration(rapid.IntRange(10, 10_000).Draw(t, "seconds")) * time.Second
@@ -49,8 +49,8 @@ func TestNoInstantExpiresEarly(outer *testing.T) {
 			"stepBackward": func(t *rapid.T) { manual.StepWall(-drawDuration(t)) },
 			"restart":      func(*rapid.T) { retention = NewClock(store, manual, manual) },
 			"": func(t *rapid.T) {
-				stamp = max(stamp+1, manual.ReadWall())
-				writtenAt[stamp] = manual.ReadMonotonic()
+				timestamp = max(timestamp+1, manual.ReadWall())
+				writtenAt[timestamp] = manual.ReadMonotonic()
 				state, err := retention.SaveState(t.Context())
 				require.NoError(t, err)
 				for written, monotonic := range writtenAt {

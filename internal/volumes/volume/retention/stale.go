@@ -11,21 +11,21 @@ import (
 // maxSizeError bounds the difference between two nodes' measurements of one step.
 const maxSizeError = 50 * time.Millisecond
 
-// FindStaleTimes returns the instants that stamps may misorder, if the node that took them
+// FindStaleTimes returns the instants that timestamps may misorder, if the node that took them
 // had followed every step before since, and possibly no later one. It waits for the voters.
-func (c *Clock) FindStaleTimes(ctx context.Context, since clock.Timestamp, stamps clock.Interval) ([]clock.Interval, error) {
-	return c.findStaleTimes(ctx, since, stamps, dropLocalSteps)
+func (c *Clock) FindStaleTimes(ctx context.Context, since clock.Timestamp, timestamps clock.Interval) ([]clock.Interval, error) {
+	return c.findStaleTimes(ctx, since, timestamps, dropLocalSteps)
 }
 
-// FindOwnStaleTimes is FindStaleTimes for stamps of this process, to which its local steps apply too.
-func (c *Clock) FindOwnStaleTimes(ctx context.Context, stamps clock.Interval) ([]clock.Interval, error) {
-	return c.findStaleTimes(ctx, stamps.Earliest, stamps, slices.Clone)
+// FindOwnStaleTimes is FindStaleTimes for timestamps of this process, to which its local steps apply too.
+func (c *Clock) FindOwnStaleTimes(ctx context.Context, timestamps clock.Interval) ([]clock.Interval, error) {
+	return c.findStaleTimes(ctx, timestamps.Earliest, timestamps, slices.Clone)
 }
 
 func (c *Clock) findStaleTimes(
-	ctx context.Context, since clock.Timestamp, stamps clock.Interval, selectSteps func([]clock.Step) []clock.Step,
+	ctx context.Context, since clock.Timestamp, timestamps clock.Interval, selectSteps func([]clock.Step) []clock.Step,
 ) ([]clock.Interval, error) {
-	if err := c.cluster.ConfirmThrough(ctx, stamps.Latest); err != nil {
+	if err := c.cluster.ConfirmThrough(ctx, timestamps.Latest); err != nil {
 		return nil, err
 	}
 	// The catalog has the steps before this process started, and those that it saw only as their sum.
@@ -35,36 +35,36 @@ func (c *Clock) findStaleTimes(
 	}
 	now := c.cluster.ReadInterval().Latest
 	own := dropOldSteps(selectSteps(c.cluster.ListSteps(0)), now)
-	return append(computeStaleTimes(state.RecentSteps, since, stamps, now), computeStaleTimes(own, since, stamps, now)...), nil
+	return append(computeStaleTimes(state.RecentSteps, since, timestamps, now), computeStaleTimes(own, since, timestamps, now)...), nil
 }
 
-// computeStaleTimes returns one range for each step that may be the first that the stamps missed.
-func computeStaleTimes(steps []clock.Step, since clock.Timestamp, stamps clock.Interval, now clock.Timestamp) (ranges []clock.Interval) {
+// computeStaleTimes returns one range for each step that may be the first that the timestamps missed.
+func computeStaleTimes(steps []clock.Step, since clock.Timestamp, timestamps clock.Interval, now clock.Timestamp) (ranges []clock.Interval) {
 	for index, missed := range steps {
-		if !missed.Window.Overlaps(clock.Interval{Earliest: since, Latest: stamps.Latest}) {
+		if !missed.Window.Overlaps(clock.Interval{Earliest: since, Latest: timestamps.Latest}) {
 			continue
 		}
-		firstStamp := max(stamps.Earliest, missed.Window.Earliest)
-		earliest := firstStamp
+		firstTimestamp := max(timestamps.Earliest, missed.Window.Earliest)
+		earliest := firstTimestamp
 		var offset, maxOffset time.Duration
 		for _, step := range steps[index:] {
-			if step.Window.Earliest > stamps.Latest.Add(maxOffset) {
-				break // The step followed the last stamp.
+			if step.Window.Earliest > timestamps.Latest.Add(maxOffset) {
+				break // The step followed the last timestamp.
 			}
 			offset += step.Size
 			// No instant between this step and the next precedes the step's window plus its size.
-			start := max(firstStamp.Add(offset), step.Window.Earliest.Add(step.Size))
+			start := max(firstTimestamp.Add(offset), step.Window.Earliest.Add(step.Size))
 			earliest, maxOffset = min(earliest, start.Add(-maxSizeError)), max(maxOffset, offset+maxSizeError)
 		}
 		ranges = append(ranges, clock.Interval{
 			Earliest: earliest,
-			Latest:   max(stamps.Latest, min(stamps.Latest.Add(maxOffset), now)),
+			Latest:   max(timestamps.Latest, min(timestamps.Latest.Add(maxOffset), now)),
 		})
 	}
 	return ranges
 }
 
-// dropOldSteps keeps a step back from matching the stamps of the second pass through its window, years later.
+// dropOldSteps keeps a step back from matching the timestamps of the second pass through its window, years later.
 func dropOldSteps(steps []clock.Step, now clock.Timestamp) []clock.Step {
 	return slices.DeleteFunc(slices.Clone(steps), func(step clock.Step) bool { return now.Sub(step.GetEnd()) > minCorrectionPeriod })
 }

@@ -14,14 +14,14 @@ import (
 )
 
 // A dead writer has missed a suffix of the steps, and the recovering process may be younger than any of them.
-func TestStaleTimesSpanEachStampAndItsTrueTime(outer *testing.T) {
+func TestStaleTimesSpanEachTimestampAndItsTrueTime(outer *testing.T) {
 	rapid.Check(outer, func(t *rapid.T) {
 		manual, store := clocktest.NewManual(startTime), catalogtest.New(outer)
 		process := clocktest.NewManual(startTime)
 		retention := NewClock(store, process, process)
 		var missed time.Duration
 		var spans []clock.Interval
-		stamps := clock.Interval{Earliest: startTime, Latest: startTime}
+		timestamps := clock.Interval{Earliest: startTime, Latest: startTime}
 		for range rapid.IntRange(1, 8).Draw(t, "stepCount") {
 			elapsed := time.Duration(rapid.IntRange(1, 100).Draw(t, "elapsed"))*time.Second + time.Millisecond
 			size := time.Duration(rapid.IntRange(-100, 100).Draw(t, "size")) * time.Second
@@ -37,14 +37,14 @@ func TestStaleTimesSpanEachStampAndItsTrueTime(outer *testing.T) {
 			}
 			missed += size
 			now := manual.ReadWall()
-			stamps.Latest = now.Add(-missed)
-			spans = append(spans, clock.Interval{Earliest: min(now, stamps.Latest), Latest: max(now, stamps.Latest)})
+			timestamps.Latest = now.Add(-missed)
+			spans = append(spans, clock.Interval{Earliest: min(now, timestamps.Latest), Latest: max(now, timestamps.Latest)})
 		}
-		ranges, err := retention.FindStaleTimes(t.Context(), startTime, stamps)
+		ranges, err := retention.FindStaleTimes(t.Context(), startTime, timestamps)
 		require.NoError(t, err)
 		for _, span := range spans {
-			// An instant after all stamps that is yet to pass again has all the writes before it.
-			span.Latest = min(span.Latest, max(manual.ReadWall(), stamps.Latest))
+			// An instant after all timestamps that is yet to pass again has all the writes before it.
+			span.Latest = min(span.Latest, max(manual.ReadWall(), timestamps.Latest))
 			isCovering := func(instants clock.Interval) bool {
 				return instants.Contains(span.Earliest) && instants.Contains(span.Latest)
 			}
@@ -58,12 +58,12 @@ func TestStaleTimesSpanEachStampAndItsTrueTime(outer *testing.T) {
 
 func TestStaleTimesStartAtTheEarliestInstantThatClusterTimeReached(t *testing.T) {
 	const size = -3 * time.Hour
-	lastStamp := clock.Timestamp(100 * time.Hour)
-	second := lastStamp.Add(size + time.Minute)
+	lastTimestamp := clock.Timestamp(100 * time.Hour)
+	second := lastTimestamp.Add(size + time.Minute)
 	steps := clock.StepList{}.
-		AddStep(clock.Interval{Earliest: lastStamp.Add(-time.Second), Latest: lastStamp}, size).
+		AddStep(clock.Interval{Earliest: lastTimestamp.Add(-time.Second), Latest: lastTimestamp}, size).
 		AddStep(clock.Interval{Earliest: second, Latest: second.Add(time.Second)}, size)
-	expected := clock.Interval{Earliest: second.Add(size - maxSizeError), Latest: lastStamp}
-	actual := computeStaleTimes(steps, second, clock.Interval{Earliest: second, Latest: lastStamp}, steps[1].GetEnd())
+	expected := clock.Interval{Earliest: second.Add(size - maxSizeError), Latest: lastTimestamp}
+	actual := computeStaleTimes(steps, second, clock.Interval{Earliest: second, Latest: lastTimestamp}, steps[1].GetEnd())
 	require.Equal(t, []clock.Interval{expected, expected}, actual)
 }

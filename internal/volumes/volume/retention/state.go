@@ -37,7 +37,7 @@ type State struct {
 	// Steps are the steps that no opposite step has corrected, oldest first. A new process inherits them.
 	Steps []Step `cbor:",omitempty"`
 	// RecentSteps are the steps of the last day, corrected or not, in the order of their first reports.
-	// A recovery checks the stamps of a dead writer against them.
+	// A recovery checks the timestamps of a dead writer against them.
 	RecentSteps []clock.Step `cbor:",omitempty"`
 	// Pending applies to every volume until the volume records have it. It is zero if there is none.
 	Pending Ambiguity

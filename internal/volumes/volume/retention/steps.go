@@ -34,16 +34,16 @@ type Step struct {
 
 func (s Step) hasSkippedTime() bool { return s.Size > 0 && !s.MayBeOutage }
 
-// Ambiguity is a range of instants that stamps do not order correctly against the writes.
+// Ambiguity is a range of instants that timestamps do not order correctly against the writes.
 type Ambiguity struct {
 	Start, End clock.Timestamp
-	// MaxStamp bounds the stamps of the writes before End. It is after End if time stepped back.
+	// MaxStamp bounds the timestamps of the writes before End. It is after End if time stepped back.
 	MaxStamp clock.Timestamp
 }
 
-// GetRange returns the ambiguous instants of a volume with no stamp after lastStamp.
-func (a Ambiguity) GetRange(lastStamp clock.Timestamp) (instants clock.Interval, exists bool) {
-	return clock.Interval{Earliest: a.Start, Latest: max(a.End, min(lastStamp, a.MaxStamp))}, a != Ambiguity{} && lastStamp > a.Start
+// GetRange returns the ambiguous instants of a volume with no timestamp after lastTimestamp.
+func (a Ambiguity) GetRange(lastTimestamp clock.Timestamp) (instants clock.Interval, exists bool) {
+	return clock.Interval{Earliest: a.Start, Latest: max(a.End, min(lastTimestamp, a.MaxStamp))}, a != Ambiguity{} && lastTimestamp > a.Start
 }
 
 func (a Ambiguity) mergeWith(other Ambiguity) Ambiguity {
@@ -57,15 +57,15 @@ func (a Ambiguity) mergeWith(other Ambiguity) Ambiguity {
 }
 
 // ListAmbiguousTimes returns the ranges to refuse besides those in the record of a volume
-// with no stamp after lastStamp. They include the instants that cluster time has skipped,
+// with no timestamp after lastTimestamp. They include the instants that cluster time has skipped,
 // and those after them at which a writer may not yet have followed that step.
-func (s State) ListAmbiguousTimes(lastStamp clock.Timestamp) []clock.Interval {
+func (s State) ListAmbiguousTimes(lastTimestamp clock.Timestamp) []clock.Interval {
 	var ranges []clock.Interval
-	if pending, exists := s.Pending.GetRange(lastStamp); exists {
+	if pending, exists := s.Pending.GetRange(lastTimestamp); exists {
 		ranges = append(ranges, pending)
 	}
 	for _, step := range s.Steps {
-		if step.hasSkippedTime() && lastStamp > step.Before {
+		if step.hasSkippedTime() && lastTimestamp > step.Before {
 			ranges = append(ranges, clock.Interval{Earliest: step.After.Add(-step.Size), Latest: step.Before.Add(step.Size + maxStepLag)})
 		}
 	}

@@ -57,8 +57,8 @@ func TestAmbiguityStartsAtTheCorrectedStep(t *testing.T) {
 	}
 }
 
-func isAmbiguous(state State, instant, lastStamp clock.Timestamp) bool {
-	return slices.ContainsFunc(state.ListAmbiguousTimes(lastStamp), func(instants clock.Interval) bool {
+func isAmbiguous(state State, instant, lastTimestamp clock.Timestamp) bool {
+	return slices.ContainsFunc(state.ListAmbiguousTimes(lastTimestamp), func(instants clock.Interval) bool {
 		return instants.Earliest <= instant && instant <= instants.Latest
 	})
 }

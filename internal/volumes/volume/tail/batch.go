@@ -5,7 +5,7 @@
 //   - The batches of an Image are consecutive, and they end at or after the last write
 //     of its View. They may overlap the View: replaying a suffix of writes is idempotent.
 //   - A batch that is part of an Image changes only by losing its payloads, so reading it takes no lock.
-//   - A payload from the log is used only if it has the stamp and the size that the batch has for its sequence.
+//   - A payload from the log is used only if it has the timestamp and the size that the batch has for its sequence.
 //   - The index of a batch contains no pointers, so the garbage collector does not scan it.
 package tail
 
@@ -34,16 +34,16 @@ type write struct {
 	previous writeIndex
 }
 
-// recordInfo is the stamp, the payload size and the record.Cost of one record.
+// recordInfo is the timestamp, the payload size and the record.Cost of one record.
 type recordInfo struct {
-	stamp                              clock.Timestamp
+	timestamp                          clock.Timestamp
 	byteCount, indexBytes, budgetBytes int32
 	payloadSize                        int32
 }
 
 func newRecordInfo(header record.Header) recordInfo {
 	cost := header.EstimateCost()
-	return recordInfo{header.Stamp, int32(cost.Bytes), int32(cost.IndexBytes), int32(cost.BudgetBytes), int32(header.GetPayloadSize())}
+	return recordInfo{header.Timestamp, int32(cost.Bytes), int32(cost.IndexBytes), int32(cost.BudgetBytes), int32(header.GetPayloadSize())}
 }
 
 // batchIndex is the part of a Batch that stays in memory.
@@ -175,8 +175,8 @@ func (b *Batch) IsEmpty() bool { return len(b.records) == 0 }
 // GetLastSequence returns the sequence of the last record of a non-empty batch.
 func (b *Batch) GetLastSequence() id.Sequence { return b.first + id.Sequence(len(b.records)) - 1 }
 
-// GetLastStamp returns the stamp of the last record of a non-empty batch.
-func (b *Batch) GetLastStamp() clock.Timestamp { return b.records[len(b.records)-1].stamp }
+// GetLastTimestamp returns the timestamp of the last record of a non-empty batch.
+func (b *Batch) GetLastTimestamp() clock.Timestamp { return b.records[len(b.records)-1].timestamp }
 
 // GetCost returns the sum over the records.
 func (b *Batch) GetCost() record.Cost { return b.cost }

@@ -29,7 +29,7 @@ type Log interface {
 // checkPayload takes a payload that record.Decode has accepted.
 func (i recordInfo) checkPayload(sequence id.Sequence, payload []byte) error {
 	if actual := newRecordInfo(record.GetHeader(payload)); actual != i {
-		return fmt.Errorf("%w: sequence %d has stamp %s and size %d, expected %s and %d", ErrWrongRecord, sequence, actual.stamp, actual.byteCount, i.stamp, i.byteCount)
+		return fmt.Errorf("%w: sequence %d has stamp %s and size %d, expected %s and %d", ErrWrongRecord, sequence, actual.timestamp, actual.byteCount, i.timestamp, i.byteCount)
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func (l *memoryLog) ReadPayloads(_ context.Context, from, end id.Sequence, visit
 	return err
 }
 
-// appendRecord stamps payload with its sequence.
+// appendRecord timestamps payload with its sequence.
 func (l *memoryLog) appendRecord(t testing.TB, batch *Batch, payload []byte) {
 	l.payloads = append(l.payloads, payload)
 	record.SetTime(payload, clock.Timestamp(len(l.payloads)))

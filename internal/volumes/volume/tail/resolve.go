@@ -38,7 +38,7 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 	var blocks []block.Block
 	for index, write := range b.writes {
 		payload := payloads[write.recordIndex]
-		entry := timeindex.Entry{Sequence: b.getSequence(&write), Time: b.records[write.recordIndex].stamp, Block: write.Block, Count: write.Count}
+		entry := timeindex.Entry{Sequence: b.getSequence(&write), Time: b.records[write.recordIndex].timestamp, Block: write.Block, Count: write.Count}
 		if write.IsReference() {
 			entry.Hash, entry.StoredSize = write.GetReference(payload)
 			if state := referenced[writeIndex(index+1)]; state != nil {

@@ -23,24 +23,24 @@ import (
 //   - Another node ends the hold only while the log is closed. The writer then opens no segment
 //     until it has a new hold, and has put the blocks of its unacknowledged references again.
 
-var errHoldLost = errors.New("the GC hold of unacknowledged direct writes has ended")
+var errGCHoldLost = errors.New("the GC hold of unacknowledged direct writes has ended")
 
-// holdKeeper acquires, advances and releases the GC hold of a volume.
-type holdKeeper struct {
+// gcHoldKeeper acquires, advances and releases the GC hold of a volume.
+type gcHoldKeeper struct {
 	*writerCore
 	// These stages have the references that the hold protects.
 	stager    *stager
 	sequencer *sequencer
 	tail      *logTail
-	// updateNeeded wakes runHoldUpdater.
+	// updateNeeded wakes runGCHoldUpdater.
 	updateNeeded signal
 	// updateSlot serializes the changes of the hold. It precedes mutex, and is held during catalog calls.
 	updateSlot *semaphore.Weighted
-	holdState
+	gcHoldState
 }
 
-// holdState is what a writer knows about the GC hold of its volume.
-type holdState struct {
+// gcHoldState is what a writer knows about the GC hold of its volume.
+type gcHoldState struct {
 	// candidate is the ID of the last acquisition, and confirmed equals it once that is complete.
 	// Both become zero when the hold may have ended.
 	candidate, confirmed id.GCHold
@@ -60,7 +60,7 @@ type generationSpan struct {
 	last       id.Sequence
 }
 
-func (h *holdState) addReferences(generation id.Generation, last id.Sequence) {
+func (h *gcHoldState) addReferences(generation id.Generation, last id.Sequence) {
 	if count := len(h.spans); count == 0 || h.spans[count-1].generation != generation {
 		h.spans = append(h.spans, generationSpan{generation: generation})
 	}
@@ -68,50 +68,50 @@ func (h *holdState) addReferences(generation id.Generation, last id.Sequence) {
 }
 
 // requireThrough keeps a hold until sequence is published. It requires the mutex.
-func (h *holdKeeper) requireThrough(sequence id.Sequence) {
+func (h *gcHoldKeeper) requireThrough(sequence id.Sequence) {
 	h.neededThrough = sequence
 	if h.confirmed == 0 {
 		h.updateNeeded.notify()
 	}
 }
 
-// inheritHold takes over the hold that covers the log of earlier epochs. It requires the mutex.
-func (h *holdKeeper) inheritHold(hold *catalog.GCHold) {
-	if hold != nil {
-		h.holdState = holdState{mayBeRecorded: true, recorded: hold.Generation, generation: hold.Generation}
-		h.addReferences(hold.Generation, h.sequencer.sequenced)
+// inheritGCHold takes over the hold that covers the log of earlier epochs. It requires the mutex.
+func (h *gcHoldKeeper) inheritGCHold(gcHold *catalog.GCHold) {
+	if gcHold != nil {
+		h.gcHoldState = gcHoldState{mayBeRecorded: true, recorded: gcHold.Generation, generation: gcHold.Generation}
+		h.addReferences(gcHold.Generation, h.sequencer.sequenced)
 		h.updateNeeded.notify()
 	}
 }
 
-// checkHold runs in the transaction that opens a log segment.
-func (h *holdKeeper) checkHold(volume catalog.Volume) error {
+// checkGCHold runs in the transaction that opens a log segment.
+func (h *gcHoldKeeper) checkGCHold(volume catalog.Volume) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if (volume.GCHold == nil || volume.GCHold.ID != h.candidate) && !defect.IsEnabled(defect.ReopenWithoutHold) {
+	if (volume.GCHold == nil || volume.GCHold.ID != h.candidate) && !defect.IsEnabled(defect.ReopenWithoutGCHold) {
 		h.candidate, h.confirmed = 0, 0
 	}
 	if h.confirmed == 0 && slices.ContainsFunc(h.sequencer.pending, func(pending request) bool { return pending.group != nil }) {
 		h.updateNeeded.notify()
-		return errHoldLost
+		return errGCHoldLost
 	}
 	return nil
 }
 
-// runHoldUpdater is independent of runPublisher, which may wait for a log that waits for a hold.
-func (h *holdKeeper) runHoldUpdater() {
+// runGCHoldUpdater is independent of runPublisher, which may wait for a log that waits for a hold.
+func (h *gcHoldKeeper) runGCHoldUpdater() {
 	for {
 		select {
 		case <-h.ctx.Done():
 			return
 		case <-h.updateNeeded:
-			h.retryUntilStopped("update GC hold", h.updateHold)
+			h.retryUntilStopped("update GC hold", h.updateGCHold)
 		}
 	}
 }
 
-// updateHold acquires, advances or releases the hold, as the unpublished writes require.
-func (h *holdKeeper) updateHold() error {
+// updateGCHold acquires, advances or releases the hold, as the unpublished writes require.
+func (h *gcHoldKeeper) updateGCHold() error {
 	if err := h.updateSlot.Acquire(h.ctx, 1); err != nil {
 		return err
 	}
@@ -122,15 +122,15 @@ func (h *holdKeeper) updateHold() error {
 		h.candidate, h.confirmed = 0, 0
 	}
 	required := h.computeRequiredGeneration()
-	state := h.holdState
+	state := h.gcHoldState
 	h.mutex.Unlock()
 	switch {
 	case isNeeded && state.confirmed == 0:
-		return h.acquireHold()
+		return h.acquireGCHold()
 	case !state.mayBeRecorded, isNeeded && required <= state.recorded:
 		return nil
 	}
-	return h.recordHold(func(current *catalog.GCHold) *catalog.GCHold {
+	return h.recordGCHold(func(current *catalog.GCHold) *catalog.GCHold {
 		if current == nil || !isNeeded {
 			return nil
 		}
@@ -140,7 +140,7 @@ func (h *holdKeeper) updateHold() error {
 
 // computeRequiredGeneration returns a lower bound of the stamps of all unpublished and future
 // references. It requires the mutex.
-func (h *holdKeeper) computeRequiredGeneration() id.Generation {
+func (h *gcHoldKeeper) computeRequiredGeneration() id.Generation {
 	h.spans = slices.DeleteFunc(h.spans, func(span generationSpan) bool { return span.last <= h.tail.published })
 	required := h.generation
 	for _, span := range h.spans {
@@ -152,20 +152,20 @@ func (h *holdKeeper) computeRequiredGeneration() id.Generation {
 	return required
 }
 
-func (h *holdKeeper) acquireHold() error {
+func (h *gcHoldKeeper) acquireGCHold() error {
 	generation, err := h.config.Destage.RefreshGeneration(h.ctx)
 	if err != nil {
 		return err
 	}
-	holdID := id.NewRandom[id.GCHold]()
+	gcHoldID := id.NewRandom[id.GCHold]()
 	h.mutex.Lock()
-	h.candidate, h.mayBeRecorded, h.generation = holdID, true, max(h.generation, generation)
+	h.candidate, h.mayBeRecorded, h.generation = gcHoldID, true, max(h.generation, generation)
 	h.mutex.Unlock()
-	err = h.recordHold(func(current *catalog.GCHold) *catalog.GCHold {
+	err = h.recordGCHold(func(current *catalog.GCHold) *catalog.GCHold {
 		if current != nil {
-			return &catalog.GCHold{ID: holdID, Generation: min(current.Generation, generation)}
+			return &catalog.GCHold{ID: gcHoldID, Generation: min(current.Generation, generation)}
 		}
-		return &catalog.GCHold{ID: holdID, Generation: generation}
+		return &catalog.GCHold{ID: gcHoldID, Generation: generation}
 	}, catalog.RequireFloorAtMost(generation))
 	if err != nil {
 		return err
@@ -180,7 +180,7 @@ func (h *holdKeeper) acquireHold() error {
 	return nil
 }
 
-func (h *holdKeeper) recordHold(replace func(current *catalog.GCHold) *catalog.GCHold, options ...catalog.Option) error {
+func (h *gcHoldKeeper) recordGCHold(replace func(current *catalog.GCHold) *catalog.GCHold, options ...catalog.Option) error {
 	volume, err := h.config.Catalog.UpdateVolume(h.ctx, h.log.GetVolume(), func(volume *catalog.Volume) error {
 		volume.GCHold = replace(volume.GCHold)
 		return h.checkEpoch(*volume)
@@ -200,7 +200,7 @@ func (h *holdKeeper) recordHold(replace func(current *catalog.GCHold) *catalog.G
 }
 
 // putPendingReferences puts the blocks of the unacknowledged references, which may have been collected.
-func (h *holdKeeper) putPendingReferences() (err error) {
+func (h *gcHoldKeeper) putPendingReferences() (err error) {
 	var payloads [][]byte
 	h.mutex.Lock()
 	for _, pending := range h.sequencer.pending {
@@ -220,7 +220,7 @@ func (h *holdKeeper) putPendingReferences() (err error) {
 }
 
 // renewReferences lets the hold advance without a publish, so that GC can make room for one.
-func (h *holdKeeper) renewReferences(addViewCheck func(tail.Image) tail.Image) error {
+func (h *gcHoldKeeper) renewReferences(addViewCheck func(tail.Image) tail.Image) error {
 	h.mutex.Lock()
 	if !h.mayBeRecorded {
 		h.mutex.Unlock()

@@ -69,9 +69,9 @@ func (s *Service) RenewReferences(ctx context.Context, image tail.Image, held id
 	return renewed, nil
 }
 
-// renewHold advances the GC hold of a closed log that consists of batches. The hold loses its ID,
+// renewGCHold advances the GC hold of a closed log that consists of batches. The hold loses its ID,
 // because it no longer covers the writes that a writer which is only cut off has in flight.
-func (p *Publisher) renewHold(ctx context.Context, batches []*tail.Batch, options pool.GetOptions) error {
+func (p *Publisher) renewGCHold(ctx context.Context, batches []*tail.Batch, options pool.GetOptions) error {
 	if p.volume.GCHold == nil {
 		return nil
 	}

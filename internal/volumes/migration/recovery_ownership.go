@@ -32,19 +32,19 @@ type searchResult struct {
 	SilentClusters []string
 }
 
-// ownerSelector collects the evidence on unconfirmed volumes, and applies the decisions of package ownership.
-type ownerSelector struct {
+// ownershipResolver collects the evidence on unconfirmed volumes, and applies the decisions of package ownership.
+type ownershipResolver struct {
 	*core
 	historyExchange *historyExchange
 	claimLog        *claimLog
 }
 
-func (s *ownerSelector) handleSearch(ctx context.Context, _ string, request searchRequest) (searchResult, error) {
+func (s *ownershipResolver) handleSearch(ctx context.Context, _ string, request searchRequest) (searchResult, error) {
 	return s.searchClusters(ctx, request)
 }
 
 // searchClusters returns the evidence of this cluster and of all that it reaches outside request.Asked.
-func (s *ownerSelector) searchClusters(ctx context.Context, request searchRequest) (result searchResult, _ error) {
+func (s *ownershipResolver) searchClusters(ctx context.Context, request searchRequest) (result searchResult, _ error) {
 	restore, restoreErr := s.Catalog.GetRestore(ctx)
 	// A volume that leaves in between is in the moves.
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
@@ -84,13 +84,13 @@ func (s *ownerSelector) searchClusters(ctx context.Context, request searchReques
 	return result, nil
 }
 
-func (s *ownerSelector) listUnconfirmedVolumes(ctx context.Context) ([]catalog.Volume, error) {
+func (s *ownershipResolver) listUnconfirmedVolumes(ctx context.Context) ([]catalog.Volume, error) {
 	volumes, err := s.Catalog.ListVolumes(ctx)
 	return slices.DeleteFunc(volumes, func(record catalog.Volume) bool { return record.Leaving != catalog.UnconfirmedMove }), err
 }
 
-// decideOwners returns a decision for each of unconfirmed, and the clusters that have not answered.
-func (s *ownerSelector) decideOwners(ctx context.Context, unconfirmed []catalog.Volume) (decisions []ownership.Decision, silentClusters []string, _ error) {
+// decideOwnership returns a decision for each of unconfirmed, and the clusters that have not answered.
+func (s *ownershipResolver) decideOwnership(ctx context.Context, unconfirmed []catalog.Volume) (decisions []ownership.Decision, silentClusters []string, _ error) {
 	for batch := range slices.Chunk(unconfirmed, lineagesPerRequest) {
 		var request searchRequest
 		for _, record := range batch {
@@ -108,11 +108,11 @@ func (s *ownerSelector) decideOwners(ctx context.Context, unconfirmed []catalog.
 	return decisions, silentClusters, nil
 }
 
-// selectOwners confirms, renames or removes the unconfirmed volumes for which it finds proof.
-func (s *ownerSelector) selectOwners(ctx context.Context, restore catalog.Restore) error {
+// resolveOwnership confirms, renames or removes the unconfirmed volumes for which it finds proof.
+func (s *ownershipResolver) resolveOwnership(ctx context.Context, restore catalog.Restore) error {
 	unconfirmed, volumesErr := s.listUnconfirmedVolumes(ctx)
 	peers, peersErr := s.Registry.ListPeers(ctx)
-	decisions, silentClusters, err := s.decideOwners(ctx, unconfirmed)
+	decisions, silentClusters, err := s.decideOwnership(ctx, unconfirmed)
 	if err := errors.Join(volumesErr, peersErr, err); err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (s *ownerSelector) selectOwners(ctx context.Context, restore catalog.Restor
 		}
 	}
 	// A volume that moved during the search may have been absent from each cluster when that was read. Then its epoch has risen since.
-	repeated, silentClusters, err := s.decideOwners(ctx, inDoubt)
+	repeated, silentClusters, err := s.decideOwnership(ctx, inDoubt)
 	return errors.Join(err,
 		runConcurrently(decisions, func(decided ownership.Decision) error {
 			if decided.Verdict != ownership.VerdictRemove {
@@ -145,11 +145,11 @@ func (s *ownerSelector) selectOwners(ctx context.Context, restore catalog.Restor
 			}
 			return s.renameVolumeInDoubt(ctx, restore, decided)
 		}),
-		s.confirmOwners(ctx, restore, owners))
+		s.confirmOwnedVolumes(ctx, restore, owners))
 }
 
-// confirmOwners gives each volume its ClaimedName, unless another has that. Of two that claim one name, the newer gets it.
-func (s *ownerSelector) confirmOwners(ctx context.Context, restore catalog.Restore, owners []ownership.Decision) error {
+// confirmOwnedVolumes gives each volume its ClaimedName, unless another has that. Of two that claim one name, the newer gets it.
+func (s *ownershipResolver) confirmOwnedVolumes(ctx context.Context, restore catalog.Restore, owners []ownership.Decision) error {
 	byName := map[string][]ownership.Decision{}
 	for _, decided := range owners {
 		name := decided.Volume.GetClaimedName()
@@ -160,13 +160,13 @@ func (s *ownerSelector) confirmOwners(ctx context.Context, restore catalog.Resto
 			return cmp.Or(cmp.Compare(a.Volume.ClaimedName, b.Volume.ClaimedName), cmp.Compare(b.Volume.PublishedTime, a.Volume.PublishedTime))
 		})
 		for _, decided := range claimants {
-			err = errors.Join(err, s.confirmOwner(ctx, restore, decided))
+			err = errors.Join(err, s.confirmOwnedVolume(ctx, restore, decided))
 		}
 		return err
 	})
 }
 
-func (s *ownerSelector) confirmOwner(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
+func (s *ownershipResolver) confirmOwnedVolume(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
 	record := decided.Volume
 	name := record.GetClaimedName()
 	if record.ClaimedName != "" {
@@ -187,7 +187,7 @@ func (s *ownerSelector) confirmOwner(ctx context.Context, restore catalog.Restor
 	})
 }
 
-func (s *ownerSelector) renameVolumeInDoubt(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
+func (s *ownershipResolver) renameVolumeInDoubt(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
 	name := decided.Volume.GetClaimedName()
 	s.Logger.Warn("renaming a restored volume that may have another owner", "volume", name, "clusters", decided.Successors)
 	fenced, err := s.Volumes.Fence(ctx, decided.Volume, func(current *catalog.Volume) error { return checkUnconfirmed(*current) })
@@ -203,7 +203,7 @@ func (s *ownerSelector) renameVolumeInDoubt(ctx context.Context, restore catalog
 	})
 }
 
-func (s *ownerSelector) confirmVolume(ctx context.Context, restore catalog.Restore, record catalog.Volume, edit func(*catalog.Volume)) error {
+func (s *ownershipResolver) confirmVolume(ctx context.Context, restore catalog.Restore, record catalog.Volume, edit func(*catalog.Volume)) error {
 	_, err := s.Catalog.UpdateVolume(ctx, record, func(current *catalog.Volume) error {
 		if current.Leaving != catalog.UnconfirmedMove { // A claim and the selection of owners can run at once.
 			return registry.ErrUnchanged
@@ -217,7 +217,7 @@ func (s *ownerSelector) confirmVolume(ctx context.Context, restore catalog.Resto
 	return ignoreUnchanged(err)
 }
 
-func (s *ownerSelector) removeReplacedVolume(ctx context.Context, decided ownership.Decision) error {
+func (s *ownershipResolver) removeReplacedVolume(ctx context.Context, decided ownership.Decision) error {
 	record := decided.Volume
 	s.Logger.Warn("removing a restored copy of a volume that has moved", "volume", record.GetClaimedName(), "cluster", decided.Successors[0])
 	if err := s.removeSnapshots(ctx, record.ID, catalog.RequireVolume(record, checkUnconfirmed)); err != nil {
@@ -233,7 +233,7 @@ func checkUnconfirmed(record catalog.Volume) error {
 	return nil
 }
 
-func (s *ownerSelector) checkAllVolumesConfirmed(ctx context.Context) error {
+func (s *ownershipResolver) checkAllVolumesConfirmed(ctx context.Context) error {
 	unconfirmed, err := s.listUnconfirmedVolumes(ctx)
 	if len(unconfirmed) > 0 {
 		return fmt.Errorf("%w: nothing proves the owner of %d volumes, including %q", ErrWrongState, len(unconfirmed), unconfirmed[0].GetClaimedName())

@@ -16,7 +16,7 @@ import (
 const (
 	// maxCommitWait is the largest backward step of cluster time that writes wait out.
 	maxCommitWait = 2 * time.Second
-	// ambiguousMargin leaves room for the stamps of later writes, which are 1 ns apart
+	// ambiguousMargin leaves room for the timestamps of later writes, which are 1 ns apart
 	// until cluster time has caught up.
 	ambiguousMargin = 100 * time.Millisecond
 	// maxThreadSleep is the longest wait that blocks a thread. Go's timers have a resolution of 1 ms.
@@ -31,20 +31,20 @@ const (
 type clockState struct {
 	// ambiguous is a range that the catalog records in the volume's AmbiguousTimes.
 	ambiguous clock.Interval
-	// widestBound is the largest error bound of a stamp since the last publish.
+	// widestBound is the largest error bound of a timestamp since the last publish.
 	widestBound, reportedBound time.Duration
-	lastWriteStamp             clock.Timestamp
+	lastWriteTimestamp         clock.Timestamp
 	// lastStep is the last step that noteSteps has seen.
 	lastStep clock.StepNumber
-	// stale holds the ranges of stamps that may have missed a step, and that the volume record does not account for.
+	// stale holds the ranges of timestamps that may have missed a step, and that the volume record does not account for.
 	stale []clock.Interval
-	// recordSlot admits one recordStaleStamps at a time.
+	// recordSlot admits one recordStaleTimestamps at a time.
 	recordSlot *semaphore.Weighted
 }
 
-// canAcknowledge reports whether every restorable instant after earliest is also after stamp.
-func (c *clockState) canAcknowledge(stamp, earliest clock.Timestamp) bool {
-	return stamp < earliest || c.ambiguous.Earliest <= earliest && stamp <= c.ambiguous.Latest
+// canAcknowledge reports whether every restorable instant after earliest is also after timestamp.
+func (c *clockState) canAcknowledge(timestamp, earliest clock.Timestamp) bool {
+	return timestamp < earliest || c.ambiguous.Earliest <= earliest && timestamp <= c.ambiguous.Latest
 }
 
 // takeBoundEvents returns an event if the error bound is notable and has doubled since the last one.
@@ -62,42 +62,42 @@ func (c *clockState) takeBoundEvents(now clock.Timestamp) []timeindex.Event {
 	return []timeindex.Event{{Time: now, Kind: timeindex.EventClockBound, Detail: detail}}
 }
 
-// takeStamp requires the mutex.
-func (s *sequencer) takeStamp() clock.Timestamp {
+// takeTimestamp requires the mutex.
+func (s *sequencer) takeTimestamp() clock.Timestamp {
 	s.noteSteps()
-	s.clock.lastWriteStamp = s.takeBarrierStamp()
-	return s.lastStamp
+	s.clock.lastWriteTimestamp = s.takeBarrierTimestamp()
+	return s.lastTimestamp
 }
 
-// takeBarrierStamp requires the mutex. A stale barrier misorders no write.
-func (s *sequencer) takeBarrierStamp() clock.Timestamp {
+// takeBarrierTimestamp requires the mutex. A stale barrier misorders no write.
+func (s *sequencer) takeBarrierTimestamp() clock.Timestamp {
 	now := s.config.Clock.ReadInterval()
 	s.clock.widestBound = max(s.clock.widestBound, now.ErrorBound())
-	s.lastStamp = max(s.lastStamp+1, now.Latest)
-	return s.lastStamp
+	s.lastTimestamp = max(s.lastTimestamp+1, now.Latest)
+	return s.lastTimestamp
 }
 
 // noteSteps requires the mutex.
 func (s *sequencer) noteSteps() {
 	for _, step := range s.config.Clock.ListSteps(s.clock.lastStep) {
 		s.clock.lastStep = step.Number
-		// An acknowledged stamp counts too, because the members that checked it may have been paused with this machine.
-		if first := step.Window.Earliest; s.clock.lastWriteStamp >= first {
-			s.clock.stale = append(s.clock.stale, clock.Interval{Earliest: first, Latest: s.clock.lastWriteStamp})
+		// An acknowledged timestamp counts too, because the members that checked it may have been paused with this machine.
+		if first := step.Window.Earliest; s.clock.lastWriteTimestamp >= first {
+			s.clock.stale = append(s.clock.stale, clock.Interval{Earliest: first, Latest: s.clock.lastWriteTimestamp})
 		}
 	}
 }
 
-// confirmStamps must precede the publish of the stamps up to last.
-func (s *sequencer) confirmStamps(ctx context.Context, last clock.Timestamp) error {
+// confirmTimestamps must precede the publish of the timestamps up to last.
+func (s *sequencer) confirmTimestamps(ctx context.Context, last clock.Timestamp) error {
 	if err := s.config.Clock.ConfirmThrough(ctx, last); err != nil {
 		return err
 	}
-	return s.recordStaleStamps(ctx)
+	return s.recordStaleTimestamps(ctx)
 }
 
-// recordStaleStamps is writelog.Callbacks.RecordStaleStamps.
-func (s *sequencer) recordStaleStamps(ctx context.Context) error {
+// recordStaleTimestamps is writelog.Callbacks.RecordStaleTimestamps.
+func (s *sequencer) recordStaleTimestamps(ctx context.Context) error {
 	if err := s.clock.recordSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -106,8 +106,8 @@ func (s *sequencer) recordStaleStamps(ctx context.Context) error {
 	s.noteSteps()
 	stale := s.clock.stale
 	s.mutex.Unlock()
-	for _, stamps := range stale {
-		if err := s.config.Destage.MarkOwnStaleStamps(ctx, s.volumeID, stamps); err != nil {
+	for _, timestamps := range stale {
+		if err := s.config.Destage.MarkOwnStaleTimestamps(ctx, s.volumeID, timestamps); err != nil {
 			return err
 		}
 	}
@@ -117,33 +117,33 @@ func (s *sequencer) recordStaleStamps(ctx context.Context) error {
 	return nil
 }
 
-// MarkAmbiguousTimes records in volume that cluster time has stepped back, if stamp is too
-// far ahead of now to wait for. Stamps cannot decrease, so the instants in between no
+// MarkAmbiguousTimes records in volume that cluster time has stepped back, if timestamp is too
+// far ahead of now to wait for. Timestamps cannot decrease, so the instants in between no
 // longer select a prefix of the writes. It returns the recorded range.
-func MarkAmbiguousTimes(volume *catalog.Volume, now clock.Interval, stamp clock.Timestamp) (marked clock.Interval, isMarked bool) {
-	if stamp.Sub(now.Latest) <= maxCommitWait {
+func MarkAmbiguousTimes(volume *catalog.Volume, now clock.Interval, timestamp clock.Timestamp) (marked clock.Interval, isMarked bool) {
+	if timestamp.Sub(now.Latest) <= maxCommitWait {
 		return clock.Interval{}, false
 	}
 	// The earlier start tolerates a widening of the error bound.
-	marked = clock.Interval{Earliest: now.Earliest.Add(-ambiguousMargin), Latest: stamp.Add(ambiguousMargin)}
+	marked = clock.Interval{Earliest: now.Earliest.Add(-ambiguousMargin), Latest: timestamp.Add(ambiguousMargin)}
 	return volume.AddAmbiguousTimes(marked), true
 }
 
-// runCommitWaiter acknowledges the requests that became durable before their stamp had passed.
+// runCommitWaiter acknowledges the requests that became durable before their timestamp had passed.
 func (s *sequencer) runCommitWaiter() {
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-s.stampPending:
+		case <-s.timestampPending:
 		}
 		s.mutex.Lock()
-		var stamp clock.Timestamp
+		var timestamp clock.Timestamp
 		if len(s.pending) > 0 {
-			stamp = s.pending[0].stamp
+			timestamp = s.pending[0].timestamp
 		}
 		s.mutex.Unlock()
-		if err := s.waitForStamp(stamp); err != nil {
+		if err := s.waitForTimestamp(timestamp); err != nil {
 			s.cancel(err)
 			return
 		}
@@ -151,12 +151,12 @@ func (s *sequencer) runCommitWaiter() {
 	}
 }
 
-// waitForStamp may return early, in which case acknowledgeRequests asks for another wait.
-func (s *sequencer) waitForStamp(stamp clock.Timestamp) error {
+// waitForTimestamp may return early, in which case acknowledgeRequests asks for another wait.
+func (s *sequencer) waitForTimestamp(timestamp clock.Timestamp) error {
 	now := s.config.Clock.ReadInterval()
-	switch remaining := stamp.Sub(now.Earliest); {
-	case stamp.Sub(now.Latest) > maxCommitWait:
-		return s.recordBackwardStep(now, stamp)
+	switch remaining := timestamp.Sub(now.Earliest); {
+	case timestamp.Sub(now.Latest) > maxCommitWait:
+		return s.recordBackwardStep(now, timestamp)
 	case remaining > maxThreadSleep:
 		return retry.Sleep(s.ctx, min(remaining-time.Millisecond, maxTimerSleep))
 	case remaining >= 0:
@@ -165,10 +165,10 @@ func (s *sequencer) waitForStamp(stamp clock.Timestamp) error {
 	return nil
 }
 
-func (s *sequencer) recordBackwardStep(now clock.Interval, stamp clock.Timestamp) error {
+func (s *sequencer) recordBackwardStep(now clock.Interval, timestamp clock.Timestamp) error {
 	var marked clock.Interval
 	_, err := s.config.Catalog.UpdateVolume(s.ctx, catalog.Volume{ID: s.volumeID}, func(volume *catalog.Volume) error {
-		marked, _ = MarkAmbiguousTimes(volume, now, stamp)
+		marked, _ = MarkAmbiguousTimes(volume, now, timestamp)
 		return s.checkEpoch(*volume)
 	})
 	if err != nil {
