@@ -20,6 +20,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [System calls of a commit](commit-system-calls.md).
 - [The member's side of a commit](commit-lane-member.md).
 - [Where a commit spends its time at the peak](commit-latency.md).
+- [A log that does not grow under load](log-turnover.md).
 
 ## Threads, transport and scheduling
 
@@ -31,7 +32,9 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Background work and commit latency](background-work.md). **Partly reversed** by [the budget for slow commits](latency-budget.md).
 - [The shared rate follows a budget for slow commits](latency-budget.md).
 - [Puts under the scheduler](put-flow-control.md).
+- [What grows with the number of peers](fleet-fan-out.md).
 - [One memory budget per node](memory-budget.md).
+- [The heap in huge pages](huge-pages.md).
 - [Overload of the control plane](overload.md).
 - [Stalls of all volumes](stalls.md).
 
@@ -50,6 +53,8 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [A cache on the writer's disk](disk-cache.md).
 - [The heat map](heat-map.md).
 - [Block compression: MinLZ](compression.md).
+- [Where a database waits on a volume](database-latency.md).
+- [The goals for queues, imports, reads and databases](bulk-and-read-goals.md).
 
 ## Time and history
 
@@ -79,6 +84,9 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Delisting a holder that may have the last copy](last-copies.md).
 - [Corrupt copies that return](older-disks.md).
 - [A restart or crash costs what it changed](cost-of-restarts.md).
+- [The baseline lasts while each partition keeps one owner](continuous-owners.md).
+- [An owner that missed a sweep](missed-sweeps.md).
+- [Size and age: each goal, met or missed](size-and-age.md).
 - [Garbage collection: sessions, exact marks, no resumable state](garbage-collection.md). **Partly reversed** by [Resuming a collection](resumed-cycles.md).
 - [Resuming a collection](resumed-cycles.md).
 - [The cost of collections](collection-cost.md).
@@ -116,12 +124,14 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Standbys ask at common instants, and their publishes are paced](standby-pacing.md).
 - [A promotion renames the source's volume](standby-promotion.md).
 - [A switch-over is a move that advances the standby first](switch-over.md).
+- [Moves and standbys on separate machines](move-at-ten-gigabits.md).
 
 ## Interfaces and operations
 
 - [NBD server: who reads, who replies](nbd-server.md).
 - [Block devices that outlive the node process](block-devices.md).
 - [The device's request path, queue settings and file systems](device-queue.md).
+- [The device's latency over the socket](device-latency.md).
 - [512-byte sectors](sector-size.md).
 - [Mounting a view of the past](view-journal-replay.md).
 - [CSI driver](csi-driver.md).
@@ -149,6 +159,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 ## Tests and reviews
 
 - [Checking the promises from outside](external-verification.md).
+- [An independent check of standbys, the lock, client-only nodes and disks](feature-verification.md).
 - [Results of fault campaigns](campaign-results.md).
 - [Whole clusters in virtual time](simulation.md).
 - [Faults that the simulation lacked](simulation-faults.md).
