@@ -92,3 +92,10 @@ The audit log had the right instant. There, 12 runs alone passed, as did 288 vie
 
 An error of 0.3 ms between the test's clock and the node's suffices, and the guarantees allow for that. It is the only guess left, and no finding.
 The test now logs the history and the view of each instant when it fails, which separates a stamp from a restore and a read.
+
+## Two open failures
+
+The same code passed one full run, and failed two tests in the next (`a8534a23`). Neither is traced.
+
+- `TestSimulation/seed=6`: "the clone of a standby fenced-1 in cluster b, as of 00:00:44.514405, lacks the write that cluster b acknowledged at 00:00:31.251076". That is a wrong answer, unless the checker is wrong.
+- `TestNodeReplacementUnderFaults/seed=1` timed out in the wait of `testbed/replacement.go`, line 31.
