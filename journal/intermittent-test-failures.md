@@ -95,7 +95,7 @@ The test now logs the history and the view of each instant when it fails, which 
 
 ## Two open failures
 
-The same code passed one full run, and failed two tests in the next (`a8534a23`). Neither is traced.
+The same code passed one full run, and failed two tests in the next (`a8534a23`).
 
-- `TestSimulation/seed=6`: "the clone of a standby fenced-1 in cluster b, as of 00:00:44.514405, lacks the write that cluster b acknowledged at 00:00:31.251076". That is a wrong answer, unless the checker is wrong.
+- `TestSimulation/seed=6` found [a wrong answer](bugs/standby-followed-a-former-copy.md).
 - `TestNodeReplacementUnderFaults/seed=1` timed out in the wait of `testbed/replacement.go`, line 31.

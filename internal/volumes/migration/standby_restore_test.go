@@ -268,3 +268,50 @@ func TestInterruptedPromotionCompletesAfterARestoreOfItsSource(t *testing.T) {
 		m.requireOwner(a, 2)
 	})
 }
+
+func TestRestoredGrantServesNoFormerCopyOfAVolumeThatHasLeft(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		c := m.startCluster(&testCluster{name: "c"})
+		m.pairClusters(a, c)
+		m.createStandby(a, b)
+		backup := a.createBackup()
+		require.NoError(m.t, a.Standbys.StopFeed(m.ctx, volumeName))
+		m.moveAndSettle(a, c.name)
+		departureTime := a.readTime()
+		m.writeBlock(c)
+		require.NoError(m.t, c.Standbys.Create(m.ctx, volumeName, a.name))
+		m.waitForStandby(a)
+		a.promoteStandby(false)
+		a.crashAndRestore(backup) // The former copy stays, under another name.
+		m.waitUntilSettled()
+		time.Sleep(time.Minute)
+
+		infos := b.listStandbys()
+		require.Len(m.t, infos, 1)
+		require.Less(m.t, infos[0].Watermark, departureTime, "the standby lacks the write in cluster c")
+		require.Equal(m.t, standby.Stopped, infos[0].State)
+		_, err := b.Standbys.Promote(m.ctx, standby.PromoteRequest{Names: []string{volumeName}})
+		require.ErrorIs(m.t, err, standby.ErrSourceNotFenced)
+		m.requireOwner(a, 2)
+	})
+}
+
+func TestStandbyIsRefusedForAVolumeThatIsRenamedDuringTheCommand(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		record, err := a.Catalog.GetVolumeByName(m.ctx, volumeName)
+		require.NoError(m.t, err)
+		a.database.SetBeforeCommit(func(_ context.Context, writes []catalog.Write) {
+			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return strings.HasPrefix(write.Key, "standby-grant/") }) {
+				a.database.SetBeforeCommit(func(context.Context, []catalog.Write) {})
+				_, err := a.Catalog.UpdateVolume(m.ctx, record, func(current *catalog.Volume) error {
+					current.StartLineage()
+					current.Name = "renamed"
+					return nil
+				})
+				require.NoError(m.t, err)
+			}
+		})
+		require.ErrorIs(m.t, a.Standbys.Create(m.ctx, volumeName, b.name), standby.ErrRefused)
+		require.Empty(m.t, b.listStandbys())
+	})
+}

@@ -95,6 +95,7 @@ type HeadRequest struct {
 // PublishedHead is the result of PublishHead.
 type PublishedHead struct {
 	Head
+	Lineage id.Lineage
 	// Imports is empty unless the volume has just switched over from the cluster of its standby.
 	Imports []id.Move
 	// WriterNode is empty if the volume is detached.
@@ -126,7 +127,7 @@ func (l *Lifecycle) PublishHead(ctx context.Context, request HeadRequest) (resul
 		if result.Head = NewHead(volume, now); volume.Attachment != nil {
 			result.WriterNode = volume.Attachment.Node
 		}
-		result.Imports = volume.Imports
+		result.Lineage, result.Imports = volume.GetLineage(), volume.Imports
 		return CheckMovable(volume)
 	}
 	if request.Retain == nil {

@@ -44,16 +44,29 @@ func (s *Service) handleHead(ctx context.Context, peer string, request headReque
 	if err != nil {
 		return headResponse{}, err
 	}
-	published := volume.HeadRequest{Volume: grant.Volume, PutDelay: max(request.PutDelay, 0)}
+	published := volume.HeadRequest{PutDelay: max(request.PutDelay, 0)}
 	if request.NeedsPin {
 		published.Retain = func(head volume.PublishedHead) []catalog.Option {
 			pin := catalog.Pin{ID: grant.Pin, Root: head.Root, Volume: grant.Volume, Imports: head.Imports, Purpose: catalog.PinStandbySource}
 			return []catalog.Option{requireFeed(s.Records.grants, grant), catalog.SetPin(pin)}
 		}
 	}
-	result, err := s.Volumes.PublishHead(ctx, published)
-	if err = s.translateMissingVolume(grant, err); errors.Is(err, errStopped) {
+	result, err := s.publishHead(ctx, grant, published)
+	if errors.Is(err, errStopped) {
 		err = cmp.Or(s.Catalog.RemovePin(ctx, grant.Pin), err)
 	}
 	return headResponse{Head: result.Head, IsDeferred: result.IsDeferred, WriterKey: xxhash.Sum64String(cmp.Or(string(result.WriterNode), grant.Name))}, err
+}
+
+// publishHead returns the head of the volume of grant. It fails with errStopped unless that volume has the newest writes of the grant's lineage.
+func (s *Service) publishHead(ctx context.Context, grant feed, request volume.HeadRequest) (volume.PublishedHead, error) {
+	request.Volume = grant.Volume
+	result, err := s.Volumes.PublishHead(ctx, request)
+	if err == nil && result.Lineage != grant.Lineage {
+		err = s.checkSuperseded(ctx, grant)
+	}
+	if err != nil {
+		return volume.PublishedHead{}, s.translateMissingVolume(grant, err)
+	}
+	return result, nil
 }

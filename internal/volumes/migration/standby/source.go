@@ -36,7 +36,12 @@ func (s *Service) Create(ctx context.Context, name, peer string) error {
 	}
 	grant := s.newGrant(source, peer)
 	stored := grant
-	_, err = s.Catalog.Transact(ctx, catalog.RequireVolume(source, volume.CheckHasHead), s.Records.addGrant(grant, &stored))
+	_, err = s.Catalog.Transact(ctx, catalog.RequireVolume(source, func(current catalog.Volume) error {
+		if current.Name != name || current.GetLineage() != grant.Lineage {
+			return fmt.Errorf("%w: volume %q has just been renamed to %q", ErrRefused, name, current.Name)
+		}
+		return volume.CheckHasHead(current)
+	}), s.Records.addGrant(grant, &stored))
 	if err != nil {
 		return err
 	}

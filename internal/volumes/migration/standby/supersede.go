@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/rpc/transport"
@@ -50,9 +51,22 @@ func (s *Service) handleSupersede(ctx context.Context, peer string, request feed
 func (s *Service) supersedeVolume(ctx context.Context, grant feed) error {
 	ended := event{ID: getSupersessionID(grant.Lineage), Kind: volumeSuperseded, Feed: grant}
 	newName, err := s.Volumes.Supersede(ctx, grant.Volume, grant.Name, grant.Peer, s.Records.putEvent(ended))
+	if err == nil {
+		err = s.checkSuperseded(ctx, grant)
+	}
 	if err != nil {
 		return err
 	}
 	s.Logger.Warn("a peer has taken over a volume, which is fenced, renamed and on hold", "volume", grant.Name, "name", newName, "peer", grant.Peer)
 	return s.saveEvent(ctx, ended.ID)
+}
+
+// checkSuperseded fails with errStopped unless the lineage of grant has ended in its volume, in favor of its standby.
+// A restored catalog can have a grant for a former copy, whose lineage has continued elsewhere.
+func (s *Service) checkSuperseded(ctx context.Context, grant feed) error {
+	ended, err := s.Records.events.Get(ctx, getSupersessionID(grant.Lineage).String())
+	if err = ignoreNotFound(err); err == nil && (ended.Value.Feed.ID != grant.ID || ended.Value.Feed.Volume != grant.Volume) {
+		return fmt.Errorf("%w: a restore of the catalog of cluster %q has renamed volume %q, which may have continued elsewhere", errStopped, s.Cluster, grant.Name)
+	}
+	return err
 }

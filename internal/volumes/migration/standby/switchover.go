@@ -64,7 +64,7 @@ func (s *Service) CatchUp(ctx context.Context, name string) {
 	for duration, previous := time.Hour, 2*time.Hour; err == nil && duration > shortCatchUpTime && duration < previous*3/4; {
 		start := time.Now()
 		var published volume.PublishedHead
-		if published, err = s.Volumes.PublishHead(ctx, volume.HeadRequest{Volume: grant.Value.Volume}); err == nil {
+		if published, err = s.publishHead(ctx, grant.Value, volume.HeadRequest{}); err == nil {
 			_, err = callPeer[struct{}](ctx, s, grant.Value.Peer, maxCatchUpTime, advanceMethod, advanceRequest{Feed: grant.Value.newRequest(), Head: published.Head})
 		}
 		duration, previous = time.Since(start), duration
