@@ -93,9 +93,16 @@ The audit log had the right instant. There, 12 runs alone passed, as did 288 vie
 An error of 0.3 ms between the test's clock and the node's suffices, and the guarantees allow for that. It is the only guess left, and no finding.
 The test now logs the history and the view of each instant when it fails, which separates a stamp from a restore and a read.
 
-## Two open failures
+## A declaration that waited for the quorum that waited for it
 
-The same code passed one full run, and failed two tests in the next (`a8534a23`).
+The same code passed one full run, and failed two tests in the next (`a8534a23`). `TestSimulation/seed=6` found [a wrong answer](bugs/standby-followed-a-former-copy.md).
 
-- `TestSimulation/seed=6` found [a wrong answer](bugs/standby-followed-a-former-copy.md).
-- `TestNodeReplacementUnderFaults/seed=1` timed out in the wait of `testbed/replacement.go`, line 31.
+`TestNodeReplacementUnderFaults` timed out while the cold start waited for a node that `node remove --destroyed` had named. The first guess was a declaration lost with an older disk.
+The audit log showed instead one request that had run for three minutes. It had found a quorum, two voters had then stopped, and its read of the cluster lock waited for the catalog, before any voter had the declaration.
+The client stayed with that node, because no other was ready. With the removed node paused, which widens the window to 1.5 s, 3 of 3 runs hung in that read; with it killed, 0 of 15.
+
+| Option | Result |
+| --- | --- |
+| Declare first, and check the lock afterwards | Rejected: the voters cannot withdraw a declaration that the lock refuses. |
+| A timeout on the check | Rejected: on a locked cluster it can list all volumes. |
+| **Cancel each catalog step once a read takes 5 s, and return `UNAVAILABLE`** | Chosen. The client's next attempt takes the path without a quorum, and all 3 runs ended. The cold start is unchanged. |

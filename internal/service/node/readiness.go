@@ -2,14 +2,23 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/varve-storage/varve/internal/base/retry"
 )
 
-// catalogProbeTimeout is how long a ping waits for a catalog quorum.
-const catalogProbeTimeout = 500 * time.Millisecond
+const (
+	// catalogProbeTimeout is how long a ping waits for a catalog quorum.
+	catalogProbeTimeout = 500 * time.Millisecond
+	// quorumLossTimeout exceeds the duration of an election.
+	quorumLossTimeout = 5 * time.Second
+)
 
 // readinessProbe distinguishes a node that has no catalog quorum from one whose catalog calls are
 // slow. A client abandons its call to a node that is not ready, which only adds load in an overload.
@@ -42,5 +51,24 @@ func (p *readinessProbe) checkQuorum(timeout time.Duration) error {
 	defer cancel()
 	err := p.readCatalog(ctx)
 	p.hasFailed.Store(err != nil)
+	return err
+}
+
+// runWhileQuorumLasts cancels operation if the catalog loses its quorum, and then returns an error that makes the client repeat its request.
+func (p *readinessProbe) runWhileQuorumLasts(ctx context.Context, operation func(context.Context) error) error {
+	errQuorumLost := status.Error(codes.Unavailable, "the catalog lost its quorum during the request")
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for retry.Sleep(ctx, catalogProbeTimeout) == nil {
+			if p.checkQuorum(quorumLossTimeout) != nil {
+				cancel(errQuorumLost)
+			}
+		}
+	}()
+	err := operation(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errQuorumLost) {
+		return errQuorumLost
+	}
 	return err
 }

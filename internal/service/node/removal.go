@@ -38,6 +38,7 @@ func (s *clusterService) RemoveNode(ctx context.Context, request *varvev1.Remove
 }
 
 // declareDestroyed keeps the node's record, because recoveries read its state.
+// No step may wait for a quorum to return, because the cold start may wait for this declaration.
 func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) error {
 	members, voters := s.members.GetSnapshot(), voter.Status{Available: true}
 	if s.readiness.checkQuorum(catalogProbeTimeout) != nil {
@@ -60,7 +61,7 @@ func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) err
 		return fmt.Errorf("node %s %w", name, voter.ErrRunning)
 	}
 	if voters.Available { // The voters cannot withdraw a declaration, and would apply a refused one later.
-		if err := s.checkLockAllowsDestruction(ctx, name); err != nil {
+		if err := s.readiness.runWhileQuorumLasts(ctx, func(ctx context.Context) error { return s.checkLockAllowsDestruction(ctx, name) }); err != nil {
 			return err
 		}
 	}
@@ -68,7 +69,9 @@ func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) err
 		return err
 	}
 	if isListed && s.readiness.checkQuorum(catalogProbeTimeout) == nil {
-		return s.markDestroyed(ctx, catalog.Member{Node: name, Boot: node.Boot})
+		return s.readiness.runWhileQuorumLasts(ctx, func(ctx context.Context) error {
+			return s.markDestroyed(ctx, catalog.Member{Node: name, Boot: node.Boot})
+		})
 	}
 	return nil // The next catalog leader calls applyDeclaration.
 }

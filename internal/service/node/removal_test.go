@@ -5,17 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/cluster/membership"
+	"github.com/varve-storage/varve/internal/cluster/voter"
 	"github.com/varve-storage/varve/internal/data/repair"
 	"github.com/varve-storage/varve/internal/rpc/transport/transporttest"
 )
@@ -77,10 +81,16 @@ func TestDrainIsUndoneAfterAConcurrentAttach(t *testing.T) {
 	})
 }
 
-// silentVoters accepts every declaration.
-type silentVoters struct{ Voters }
+// fakeVoters has no leader, and accepts every declaration.
+type fakeVoters struct {
+	Voters
+	declarationCount int
+}
 
-func (silentVoters) DeclareDestroyed(context.Context, id.Node, *membership.Snapshot) error {
+func (*fakeVoters) GetStatus(context.Context) voter.Status { return voter.Status{} }
+
+func (v *fakeVoters) DeclareDestroyed(context.Context, id.Node, *membership.Snapshot) error {
+	v.declarationCount++
 	return nil
 }
 
@@ -105,7 +115,7 @@ func TestDeclarationAppliesToTheCurrentProcessUnderAnOutdatedView(t *testing.T) 
 			runBriefly(agent)
 		}
 		service := &clusterService{process: &process{
-			self: membership.Node{Name: "n0"}, catalog: metadata, members: outdated, voters: silentVoters{}, endpoint: transporttest.NewNetwork(t).AddEndpoint("n0"),
+			self: membership.Node{Name: "n0"}, catalog: metadata, members: outdated, voters: &fakeVoters{}, endpoint: transporttest.NewNetwork(t).AddEndpoint("n0"),
 			readiness: &readinessProbe{readCatalog: func(context.Context) error { return nil }},
 		}}
 		require.NoError(t, service.declareDestroyed(t.Context(), "n1"))
@@ -156,5 +166,58 @@ func TestDrainStatusNamesBlocksVoteAndLog(t *testing.T) {
 	require.Len(t, status.Warnings, len(expected))
 	for index, pattern := range expected {
 		require.Regexp(t, pattern, status.Warnings[index])
+	}
+}
+
+// failingStore becomes unavailable before the call of Get or List that reduces remainingReadCount to zero.
+type failingStore struct {
+	*catalogtest.Store
+	remainingReadCount atomic.Int32
+}
+
+func (s *failingStore) countRead() {
+	if s.remainingReadCount.Add(-1) == 0 {
+		s.SetUnavailable(true)
+	}
+}
+
+func (s *failingStore) Get(ctx context.Context, key string) (catalog.Entry, error) {
+	s.countRead()
+	return s.Store.Get(ctx, key)
+}
+
+func (s *failingStore) List(ctx context.Context, request catalog.ListRequest) (catalog.Page, error) {
+	s.countRead()
+	return s.Store.List(ctx, request)
+}
+
+// The cold start waits for the declaration, so the declaration must not wait for a quorum.
+func TestDeclarationSurvivesALossOfTheQuorumAtEachRead(t *testing.T) {
+	for readCount, hasLostQuorum := int32(1), true; hasLostQuorum && !t.Failed(); readCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Minute) }) // The bubble must outlive the timers of the connections.
+			store := &failingStore{Store: catalogtest.NewStore()}
+			registerSixNodes(t, store.NewClient())
+			metadata := catalog.New(store)
+			members, err := membership.NewAgent(membership.AgentConfig{Self: membership.Node{Name: "n0", Address: "n0"}, Catalog: metadata, Directory: t.TempDir()})
+			require.NoError(t, err)
+			voters := &fakeVoters{}
+			service := &clusterService{process: &process{
+				self: membership.Node{Name: "n0"}, catalog: metadata, members: members, voters: voters, endpoint: transporttest.NewNetwork(t).AddEndpoint("n0"),
+				readiness: &readinessProbe{readCatalog: func(ctx context.Context) error {
+					_, err := store.Get(ctx, "probe")
+					return err
+				}},
+			}}
+			store.remainingReadCount.Store(readCount)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if err = service.declareDestroyed(ctx, "n1"); status.Code(err) == codes.Unavailable { // The client repeats such a request.
+				err = service.declareDestroyed(ctx, "n1")
+			}
+			require.NoError(t, errors.Join(err, ctx.Err()), "the quorum was lost at read %d", readCount)
+			require.Positive(t, voters.declarationCount)
+			hasLostQuorum = store.remainingReadCount.Load() <= 0
+		})
 	}
 }
