@@ -14,15 +14,14 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/varve-storage/varve/benchmarks/internal/program"
 	"github.com/varve-storage/varve/internal/tools/cli"
 )
 
@@ -44,12 +43,7 @@ func main() {
 	if len(os.Args) > 1 && os.Args[1] == "device" { // A device.Set runs its own binary.
 		os.Exit(cli.Run(context.Background(), os.Args[1:], os.Stdout, os.Stderr))
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	program.RunCommand(newCommand())
 }
 
 func newCommand() *cobra.Command {

@@ -13,12 +13,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/signal"
-	"syscall"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/varve-storage/varve/benchmarks/internal/program"
 )
 
 const maxQueueDepth = 512
@@ -33,12 +33,7 @@ type options struct {
 
 func main() {
 	runRoleIfChild()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	program.RunCommand(newCommand())
 }
 
 func newCommand() *cobra.Command {

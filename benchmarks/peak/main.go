@@ -7,20 +7,18 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/varve-storage/varve/benchmarks/internal/program"
 	"github.com/varve-storage/varve/internal/service/config"
 )
 
@@ -48,14 +46,7 @@ type options struct {
 	setupTime        time.Duration
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
-}
+func main() { program.RunCommand(newCommand()) }
 
 func newCommand() *cobra.Command {
 	var o options

@@ -4,17 +4,15 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/varve-storage/varve/benchmarks/internal/program"
 	"github.com/varve-storage/varve/internal/base/units"
 	"github.com/varve-storage/varve/internal/tools/bench"
 	"github.com/varve-storage/varve/internal/tools/devcluster/wan"
@@ -32,14 +30,7 @@ type options struct {
 	directory, standbyDirectory string
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
-}
+func main() { program.RunCommand(newCommand()) }
 
 func newCommand() *cobra.Command {
 	o := options{load: bench.Config{

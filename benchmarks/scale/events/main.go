@@ -11,14 +11,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"os/signal"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/varve-storage/varve/benchmarks/internal/program"
 	"github.com/varve-storage/varve/internal/tools/devcluster"
 )
 
@@ -37,14 +36,7 @@ type options struct {
 	keepsDirectory        bool
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
-}
+func main() { program.RunCommand(newCommand()) }
 
 func newCommand() *cobra.Command {
 	var o options

@@ -64,7 +64,7 @@ func (c *Catalog) GetGCState(ctx context.Context) (GCState, error) {
 }
 
 // RaiseGeneration increases the generation by at least one. No two calls return the same generation.
-// It returns ErrOwnershipUnconfirmed between a restore of the catalog and ConfirmOwnership.
+// It returns ErrOwnershipUnconfirmed while Restore.IsUnconfirmed is set.
 func (c *Catalog) RaiseGeneration(ctx context.Context, options ...Option) (GCState, error) {
 	options = append([]Option{requireConfirmedOwnership}, options...)
 	record, err := c.gcState.Update(ctx, gcStateKey, func(state *GCState, _ bool) error {

@@ -65,33 +65,13 @@ func (c *Cache) Changed() <-chan struct{} {
 
 // WaitForVersion returns the newest table once its version is at least version.
 func (c *Cache) WaitForVersion(ctx context.Context, version id.TableVersion) (*Table, error) {
-	table, err := c.waitUntil(ctx, func(table *Table) bool { return table.Version >= version })
-	if err != nil {
-		return nil, fmt.Errorf("wait for placement table version %d: %w", version, err)
-	}
-	return table, nil
-}
-
-// WaitUntilDelisted returns once node is no holder of any partition.
-func (c *Cache) WaitUntilDelisted(ctx context.Context, node id.Node) error {
-	_, err := c.waitUntil(ctx, func(table *Table) bool {
-		_, isListed := table.FindNode(node)
-		return !isListed
-	})
-	if err != nil {
-		return fmt.Errorf("wait until other nodes have the blocks of node %s: %w", node, err)
-	}
-	return nil
-}
-
-func (c *Cache) waitUntil(ctx context.Context, isSatisfied func(*Table) bool) (*Table, error) {
 	for {
 		changed := c.Changed()
-		if table := c.GetTable(); table != nil && isSatisfied(table) {
+		if table := c.GetTable(); table != nil && table.Version >= version {
 			return table, nil
 		}
 		if err := notify.Wait(ctx, changed); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("wait for placement table version %d: %w", version, err)
 		}
 	}
 }

@@ -126,7 +126,8 @@ func TestDrainingNodeIsDelistedByItsOwnCurrentRelease(t *testing.T) {
 		table := f.getTableAfter(time.Hour)
 		require.Len(t, table.ListPartitions("a"), 16, "a release under an older table must not count")
 		f.releaseNode("a", "a", table)
-		require.NoError(t, f.tables.WaitUntilDelisted(t.Context(), "a"))
+		_, isListed := f.getTableAfter(time.Minute).FindNode("a")
+		require.False(t, isListed)
 	})
 }
 

@@ -278,9 +278,6 @@ func (c *cycle) notifySessions(ctx context.Context, method transport.Method, ses
 func (c *cycle) compactNodes(ctx context.Context) error {
 	isLastPass := c.passes.isLastPass()
 	request := compactRequest{IsFull: isLastPass && c.isFullCompaction, MustErase: isLastPass && len(c.erasure.requests) > 0, Generation: c.report.Generation}
-	c.mutex.Lock()
-	c.report.GarbageBytes = 0
-	c.mutex.Unlock()
 	err := callNodes(ctx, c, func(node id.Node, _ sessionID) (compactResponse, error) {
 		return callWhileUp[compactResponse](ctx, c.config, node, compactMethod, request)
 	}, func(node id.Node, response compactResponse) {
@@ -288,7 +285,6 @@ func (c *cycle) compactNodes(ctx context.Context) error {
 			c.addProblem(fmt.Sprintf("node %s has no space to compact its packs; delete other files from its disks", node))
 		}
 		c.report.FreedBytes += response.FreedBytes
-		c.report.GarbageBytes += response.GarbageBytes
 		if response.HasErased {
 			c.erasure.erasedNodes = append(c.erasure.erasedNodes, node)
 		}

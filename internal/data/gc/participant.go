@@ -157,5 +157,5 @@ func (p *participant) handleCompact(ctx context.Context, _ id.Node, request comp
 		return compactResponse{}, fmt.Errorf("compact packs: %w", err)
 	}
 	after := p.config.Store.GetUsage().GarbageBytes
-	return compactResponse{FreedBytes: before - min(before, after), GarbageBytes: after, HasErased: request.MustErase && !lacksSpace, LacksSpace: lacksSpace}, nil
+	return compactResponse{FreedBytes: before - min(before, after), HasErased: request.MustErase && !lacksSpace, LacksSpace: lacksSpace}, nil
 }

@@ -98,7 +98,7 @@ type compactRequest struct {
 }
 
 type compactResponse struct {
-	FreedBytes, GarbageBytes uint64
+	FreedBytes uint64
 	// HasErased confirms MustErase.
 	HasErased bool `cbor:",omitempty"`
 	// LacksSpace means that the compaction stopped at a full disk.

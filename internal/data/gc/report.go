@@ -39,8 +39,8 @@ type Report struct {
 	// Duration excludes the wait before the floor is raised.
 	Duration time.Duration
 	Census
-	// FreedBytes went back to the file systems, and GarbageBytes remain in packs that were not rewritten.
-	FreedBytes, GarbageBytes uint64
+	// FreedBytes went back to the file systems.
+	FreedBytes uint64
 	// Problems names the nodes that keep their garbage until a later cycle, and why.
 	Problems []string `cbor:",omitempty"`
 	// OldestBackupTime is that of the oldest catalog backup that pins a root, or zero.

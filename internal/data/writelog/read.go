@@ -65,11 +65,6 @@ func (c *Client) newReader(method transport.Method) *Reader {
 	return &Reader{client: c, method: method, latencies: peerlatency.NewTracker(readHedgePolicy)}
 }
 
-// ReadRecords is Reader.ReadRange from sequence from to GetEnd(volume).
-func (c *Client) ReadRecords(ctx context.Context, volume catalog.Volume, from id.Sequence, visit func(Record) error) error {
-	return c.newReader(readMethod).ReadRange(ctx, volume, from, GetEnd(volume), visit)
-}
-
 // ReadRange visits, in order, the records [from, end), which must be durable. They may be in open
 // segments. visit may retain the payloads. The call waits for unreachable members while a
 // record is on no other one. It returns ErrPublished if a record has been freed.

@@ -94,7 +94,7 @@ func (r readRequest) selectRecords(whole logstore.Part, summary string) logstore
 	return part
 }
 
-// ReadSummaries is ReadRecords for summaries. It reads no disk and transfers no payload.
+// ReadSummaries visits the summaries from sequence from to GetEnd(volume). It reads no disk and transfers no payload.
 func (c *Client) ReadSummaries(ctx context.Context, volume catalog.Volume, from id.Sequence, visit func(Summary) error) error {
 	return c.newReader(summariesMethod).readBatches(ctx, volume, from, GetEnd(volume), func(joined logstore.Batch, next id.Sequence) error {
 		return visitSummaries(joined, func(summary Summary) error {

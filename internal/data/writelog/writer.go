@@ -101,16 +101,9 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 	return w, nil
 }
 
-// Append queues one request, with one record for each payload, and returns its last
+// AppendTimestamped queues one request, with one record for each payload, and returns its last
 // sequence. It needs at least one payload, each of at most MaxRecordSize bytes. They
 // must never change afterwards: a late send can read them even after OnDurable.
-func (w *Writer) Append(payloads ...[]byte) id.Sequence {
-	timestamp := ClockReading{LastStep: w.client.clock.ListSteps(0).GetLastNumber()}
-	timestamp.Time = w.client.clock.ReadInterval().Latest
-	return w.AppendTimestamped(scheduling.ClassForeground, timestamp, payloads...)
-}
-
-// AppendTimestamped is Append for a request that has timestamp.
 // No node takes a request of ClassBulk for a commit, however short its payloads are.
 func (w *Writer) AppendTimestamped(class scheduling.Class, timestamp ClockReading, payloads ...[]byte) id.Sequence {
 	w.mutex.Lock()

@@ -29,7 +29,6 @@ type Config struct {
 // Queue runs the requests of one connection. Only the goroutine that receives them may call Accept, Start and Dispatch.
 type Queue struct {
 	config Config
-	ctx    context.Context
 	// reads runs the first attempts, and repeatedReads those after a preemption.
 	reads, repeatedReads *readQueue
 	// activeCount is the number of requests between their start and their result.
@@ -41,7 +40,7 @@ type Queue struct {
 func NewQueue(ctx context.Context, config Config) *Queue {
 	config.Metrics.connections.Inc()
 	return &Queue{
-		config: config, ctx: ctx, reads: newReadQueue(ctx, firstAttemptMemory{config.Memory}), repeatedReads: newReadQueue(ctx, repeatMemory{config.Memory}),
+		config: config, reads: newReadQueue(ctx, firstAttemptMemory{config.Memory}), repeatedReads: newReadQueue(ctx, repeatMemory{config.Memory}),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 	"github.com/varve-storage/varve/internal/base/pki"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/catalog/catalogtest"
@@ -17,7 +18,7 @@ import (
 )
 
 type offsetClock struct {
-	virtualClock
+	clocktest.Virtual
 	offset time.Duration
 }
 

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/test/bufconn"
 
-	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
@@ -47,16 +46,6 @@ const (
 
 	recordDirectory = "/membership"
 )
-
-// virtualClock is an exact clock.Tracker in the time of testing/synctest.
-type virtualClock struct{ clocktest.Virtual }
-
-func (c virtualClock) ReadInterval() clock.Interval {
-	return clock.Interval{Earliest: c.ReadWall(), Latest: c.ReadWall()}
-}
-func (virtualClock) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
-func (virtualClock) SuspectsStep() bool                                    { return false }
-func (virtualClock) ListSteps(clock.StepNumber) clock.StepList             { return nil }
 
 // fleet is a set of clusters in one synctest bubble. They have real pools, logs, writers,
 // collectors and links, on in-memory disks, networks and catalogs.
@@ -193,7 +182,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	node.CatalogStore.SetBeforeCommit(c.fleet.gate.waitBeforeCommit)
 	logStore, err := logstore.Open(logstore.Config{FS: node.Disk, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize, Summarize: writelog.SummarizeBatch})
 	require.NoError(t, err)
-	log := writelog.NewClient(writelog.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}})
+	log := writelog.NewClient(writelog.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Clock: clocktest.Virtual{}})
 	logServer := writelog.NewServer(writelog.ServerConfig{Endpoint: node.Endpoint, Store: logStore, Boot: node.Boot, Catalog: node.Catalog, Client: log})
 	index, moves, exporter := timeindex.NewStore(timeindex.Config{}), registry.New(node.Catalog), volumetest.NewExporter()
 	dialCluster := func(ctx context.Context, name string) (net.Conn, error) {
@@ -212,7 +201,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	volumes := volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: node.Members, Endpoint: node.Endpoint,
 		Log:  log,
-		Pool: node.Client, Index: index, Clock: virtualClock{}, Local: virtualClock{}, Exporter: exporter, OpenReader: openReader, Logger: logger,
+		Pool: node.Client, Index: index, Clock: clocktest.Virtual{}, Local: clocktest.Virtual{}, Exporter: exporter, OpenReader: openReader, Logger: logger,
 		ListFormerIDs: moves.ListFormerIDs,
 	})
 	collector, err := gc.NewCollector(gc.Config{
@@ -223,12 +212,12 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	handovers, err := handover.Open(handover.Config{Self: node.Name, Endpoint: node.Endpoint, Members: node.Members, FS: node.Disk, Directory: recordDirectory, Logger: logger})
 	require.NoError(t, err)
 	standbys := standby.NewService(standby.Config{
-		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Index: index, Volumes: volumes,
+		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: clocktest.Virtual{}, Index: index, Volumes: volumes,
 		Records: standbyRecords, Handovers: handovers, Link: peerLink, Gateway: pulls, IsPoolNearlyFull: func() bool { return false }, Logger: logger,
 	})
 	service := NewService(Config{
 		Standbys: standbys,
-		Cluster:  c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,
+		Cluster:  c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: clocktest.Virtual{}, Pool: node.Client, Index: index,
 		Volumes: volumes, Registry: moves, Handovers: handovers, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
 		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{AvailableBytes: c.availableBytes} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
 		ListNodesWithUnreadableDisks: c.listNodesWithUnreadableDisks,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/export/blockio"
@@ -48,7 +49,7 @@ func (f *fleet) createVolume(c *testCluster) *volumeModel {
 
 func (m *volumeModel) recordInstant() {
 	time.Sleep(time.Millisecond)
-	m.instants = append(m.instants, virtualClock{}.ReadWall())
+	m.instants = append(m.instants, clocktest.Virtual{}.ReadWall())
 	time.Sleep(time.Millisecond)
 }
 

@@ -92,7 +92,8 @@ func (s *Shifted) ReadWall() clock.Timestamp { return clock.System{}.ReadWall() 
 // ReadInterval implements clock.Cluster.
 func (s *Shifted) ReadInterval() clock.Interval { return readExactInterval(s) }
 
-// Virtual is a clock.Local that follows package time, and thus the virtual time of testing/synctest.
+// Virtual is a clock.Local and an exact clock.Tracker that follows package time,
+// and thus the virtual time of testing/synctest.
 type Virtual struct{}
 
 // ReadMonotonic implements clock.Local.
@@ -103,3 +104,15 @@ func (Virtual) ReadWall() clock.Timestamp { return clock.FromTime(time.Now()) }
 
 // SleepBriefly implements clock.Sleeper. Like a real sleep, it takes longer than duration.
 func (Virtual) SleepBriefly(duration time.Duration) { time.Sleep(duration + time.Microsecond) }
+
+// ReadInterval implements clock.Cluster.
+func (v Virtual) ReadInterval() clock.Interval { return readExactInterval(v) }
+
+// ConfirmThrough implements clock.Tracker.
+func (Virtual) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
+
+// SuspectsStep implements clock.Tracker.
+func (Virtual) SuspectsStep() bool { return false }
+
+// ListSteps implements clock.Tracker.
+func (Virtual) ListSteps(clock.StepNumber) clock.StepList { return nil }

@@ -42,11 +42,6 @@ func (v *View) SetUp(name id.Node, isUp bool) {
 	})
 }
 
-// SetBoot changes the boot ID of a node, as a restart does.
-func (v *View) SetBoot(name id.Node, boot id.Boot) {
-	v.UpdateNode(name, func(node *membership.Node) { node.Boot = boot })
-}
-
 // SetState changes the administrative state of a node.
 func (v *View) SetState(name id.Node, state membership.State) {
 	v.UpdateNode(name, func(node *membership.Node) { node.State = state })

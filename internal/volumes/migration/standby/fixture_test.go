@@ -48,16 +48,6 @@ const (
 	waitTimeout = 3 * time.Minute
 )
 
-// exactClock is a clock.Tracker in the time of testing/synctest.
-type exactClock struct{ clocktest.Virtual }
-
-func (c exactClock) ReadInterval() clock.Interval {
-	return clock.Interval{Earliest: c.ReadWall(), Latest: c.ReadWall()}
-}
-func (exactClock) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
-func (exactClock) SuspectsStep() bool                                    { return false }
-func (exactClock) ListSteps(clock.StepNumber) clock.StepList             { return nil }
-
 // fixture is two paired clusters in one synctest bubble. The source has a volume, whose content at some instants is recorded.
 type fixture struct {
 	t                      *testing.T
@@ -159,7 +149,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	t := c.fixture.t
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", c.name+"-"+string(node.Name))
 	logStore, storeErr := logstore.Open(logstore.Config{FS: node.Disk, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize, Summarize: writelog.SummarizeBatch})
-	log := writelog.NewClient(writelog.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Clock: exactClock{}})
+	log := writelog.NewClient(writelog.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Clock: clocktest.Virtual{}})
 	logServer := writelog.NewServer(writelog.ServerConfig{Endpoint: node.Endpoint, Store: logStore, Boot: node.Boot, Catalog: node.Catalog, Client: log})
 	index, peers, records, exporter := timeindex.NewStore(timeindex.Config{}), registry.New(node.Catalog), NewRecords(node.Catalog), volumetest.NewExporter()
 	peerLink := link.New(peers, c.fixture.dialCluster, func() bool { return true }, logger)
@@ -168,7 +158,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	})
 	volumes := volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: node.Members, Endpoint: node.Endpoint, Log: log,
-		Pool: node.Client, Index: index, Clock: exactClock{}, Local: exactClock{}, Exporter: exporter, Logger: logger, Scheduler: node.Scheduler,
+		Pool: node.Client, Index: index, Clock: clocktest.Virtual{}, Local: clocktest.Virtual{}, Exporter: exporter, Logger: logger, Scheduler: node.Scheduler,
 	})
 	collector, collectorErr := gc.NewCollector(gc.Config{
 		Self: node.Name, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables, Store: node.Store,
@@ -176,7 +166,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	})
 	handovers, handoversErr := handover.Open(handover.Config{Self: node.Name, Endpoint: node.Endpoint, Members: node.Members, FS: node.Disk, Directory: "/records", Logger: logger})
 	service := NewService(Config{
-		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: exactClock{}, Index: index, Volumes: volumes,
+		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: clocktest.Virtual{}, Index: index, Volumes: volumes,
 		Records: records, Handovers: handovers, Link: peerLink, Gateway: pulls, Logger: logger,
 		IsPoolNearlyFull: func() bool {
 			check := c.onSpaceCheck.Load()

@@ -98,7 +98,7 @@ func NewBudget(limits Limits, memory *scheduling.MemoryBudget, account *space.Ac
 }
 
 // getNodeLimit stays within this node's share of the cluster's disk space, because a wait for space delays all
-// volumes alike. Without a known share, as at cluster version 1, a tail must fit in the memory of a node that takes it over.
+// volumes alike. With a smaller share, a tail must fit in the memory of a node that takes it over.
 func (b *Budget) getNodeLimit() int64 {
 	return min(b.limits.NodeBytes, max(b.space.GetLevel().NodeShareBytes, b.memoryBytes))
 }
