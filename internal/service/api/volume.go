@@ -129,6 +129,11 @@ func (s *volumeService) SalvageVolume(ctx context.Context, request *varvev1.Salv
 }
 
 func (s *volumeService) SetRetention(ctx context.Context, request *varvev1.SetRetentionRequest) (*varvev1.Volume, error) {
+	if isAdministrator(ctx) { // No other role can shorten it.
+		if err := s.Standbys.CheckRetention(ctx, request.Name, request.Retention.AsDuration()); err != nil {
+			return nil, err
+		}
+	}
 	return formatVolumeResult(s.Volumes.SetRetention(ctx, request.Name, request.Retention.AsDuration(), isAdministrator(ctx)))
 }
 

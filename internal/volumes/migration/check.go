@@ -53,11 +53,16 @@ func (s *admission) handleCheck(ctx context.Context, peer string, request checkR
 	if err := s.checkRestoreConfirmed(ctx); err != nil && len(request.Names) > 0 {
 		return response, err
 	}
-	for _, name := range request.Names {
+	for index, name := range request.Names {
 		if _, err := s.Catalog.GetVolumeByName(ctx, name); err == nil {
 			return response, s.newNameConflictError(name)
 		} else if !errors.Is(err, catalog.ErrNotFound) {
 			return response, err
+		}
+		if index < len(request.Lineages) {
+			if err := s.Standbys.CheckArrival(ctx, peer, name, request.Lineages[index]); err != nil {
+				return response, err
+			}
 		}
 	}
 	if err := s.checkKubernetesClaims(ctx, request.Claims); err != nil {

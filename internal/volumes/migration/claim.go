@@ -189,7 +189,8 @@ func (s *claimLog) applyClaim(ctx context.Context, claim ownership.Claim, known 
 	var err error
 	switch {
 	case applied.Volume != 0: // A repetition completes the fence.
-		if _, err = s.Volumes.Supersede(ctx, applied.Volume, name, claim.Cluster, store); fenced.ID != 0 && errors.Is(err, catalog.ErrNotFound) {
+		err = s.Volumes.Supersede(ctx, applied.Volume, claim.Lineage, name, claim.Cluster, func(tx *catalog.Transaction, _ catalog.Volume) error { return store(tx) })
+		if fenced.ID != 0 && errors.Is(err, catalog.ErrNotFound) {
 			err = nil
 		}
 	case fenced.ID != 0:

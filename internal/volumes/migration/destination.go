@@ -160,7 +160,7 @@ func (s *destination) importVolume(ctx context.Context, move registry.Move, seal
 		return fmt.Errorf("%w: the offer has the name %.300q instead of %q", ErrRefused, source.Name, move.Name)
 	}
 	if move.IsSwitchOver = sealed.IsSwitchOver; move.IsSwitchOver {
-		s.Standbys.StoreSealedHead(ctx, move.Peer, source)
+		s.Standbys.StoreSealedHead(ctx, move.Peer, source, s.Registry.RequireState(move.ID, registry.Warming))
 	}
 	index, err := s.openIndex(ctx, source.Root, imports, pool.GetOptions{})
 	if err != nil {
@@ -233,11 +233,11 @@ func (s *destination) commitImport(ctx context.Context, move registry.Move, mani
 		move.BlockCount = max(move.BlockCount, blockCount) // The source's estimate has the snapshots, but not the last writes.
 		return newTransition(registry.Hydrating, registry.Warming)(move)
 	})
-	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Standbys.Records.RequireNoPromotion(manifest.Volume)}
-	if isSwitchOver {
-		steps = append(steps, s.Standbys.NewArrivalStep(move.Peer, manifest.Volume, record, &hasLocalRoot))
+	steps := []catalog.Option{
+		catalog.RequireFloorAtMost(update.MinGeneration), s.Standbys.CheckImport(move.Peer, manifest.Volume),
+		s.Standbys.NewArrivalStep(move.Peer, manifest.Volume, record, isSwitchOver, &hasLocalRoot),
+		s.Registry.SetManifest(move.ID, manifest), startHydration, catalog.AddPin(pin),
 	}
-	steps = append(steps, s.Registry.SetManifest(move.ID, manifest), startHydration, catalog.AddPin(pin))
 	if !move.HeatRoot.IsZero() {
 		steps = append(steps, catalog.SetPin(catalog.NewHeatPin(move.Volume, move.HeatRoot, imports)))
 	}

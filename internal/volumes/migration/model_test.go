@@ -63,13 +63,15 @@ func (m *volumeModel) writeAndSnapshot(c *testCluster) {
 }
 
 func (m *volumeModel) writeBlock(c *testCluster) {
-	attachment, err := c.Volumes.Attach(m.ctx, volume.AttachRequest{Name: volumeName})
-	require.NoError(m.t, err)
-	backend, result := c.exporter.GetBackend(attachment.ID), make(chan error, 1)
-	backend.StartWrite(nil, 0, bytes.Repeat([]byte{byte(len(m.instants))}, block.Size), func(err error) { result <- err })
+	m.writeNumber(c, volumeName, len(m.instants))
+	m.recordInstant()
+}
+
+func (m *volumeModel) writeNumber(c *testCluster, name string, number int) {
+	backend, result := c.attachVolume(name), make(chan error, 1)
+	backend.StartWrite(nil, 0, bytes.Repeat([]byte{byte(number)}, block.Size), func(err error) { result <- err })
 	backend.Dispatch()
 	require.NoError(m.t, <-result)
-	m.recordInstant()
 }
 
 func moveVolume(ctx context.Context, source *Service, destination string) error {

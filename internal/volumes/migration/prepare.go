@@ -217,7 +217,7 @@ func (s *Commands) checkCandidates(ctx context.Context, request PrepareRequest, 
 	poolBytes := s.MeasurePool(ctx).StoredBytes
 	for index := range candidates {
 		if move := &candidates[index].move; move.State == "" {
-			check.Claims = append(check.Claims, move.Claim)
+			check.Claims, check.Lineages = append(check.Claims, move.Claim), append(check.Lineages, candidates[index].volume.GetLineage())
 			if isCopied[move.Volume] {
 				move.StoredBytes -= candidates[index].rootBytes
 			}

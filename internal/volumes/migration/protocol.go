@@ -59,6 +59,8 @@ type checkRequest struct {
 	Names       []string
 	StoredBytes uint64
 	Claims      []claimlabels.Reference
+	// Lineages are those of Names. The check before a cut-over omits them.
+	Lineages []id.Lineage `cbor:",omitempty"`
 }
 
 // checkResponse holds the destination's cluster time at the start and at the end of the check.

@@ -71,7 +71,7 @@ func (s *Recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore
 			err = s.ownershipResolver.checkAllVolumesConfirmed(ctx)
 		}
 		if err == nil {
-			err = s.Standbys.ReconcileFeeds(ctx)
+			err = s.reconcileFeeds(ctx)
 		}
 		restore.IsUnconfirmed, restore.HasUnknownPeers = false, false
 	}
@@ -79,6 +79,14 @@ func (s *Recovery) runRecoveryStage(ctx context.Context, restore catalog.Restore
 		_, err = s.Catalog.Transact(ctx, catalog.SetRestore(restore))
 	}
 	return err
+}
+
+func (s *Recovery) reconcileFeeds(ctx context.Context) error {
+	moves, err := s.Registry.ListMoves(ctx, true)
+	if err != nil {
+		return err
+	}
+	return s.Standbys.ReconcileFeeds(ctx, moves)
 }
 
 // ClaimVolumes makes this cluster the owner of the unconfirmed volumes in names, or of all if names is empty.

@@ -58,7 +58,7 @@ func (s *replayer) importUnconfirmedVolume(ctx context.Context, restore catalog.
 	record := s.destination.newImportedVolume(move, manifest.Volume)
 	steps := []catalog.Option{s.Registry.SetManifest(move.ID, manifest)}
 	if move.IsSwitchOver && lost.recordedStage < handover.StageImported { // Without the grant, a promotion in the source could not fence the volume.
-		steps = append(steps, s.Standbys.NewArrivalStep(move.Peer, manifest.Volume, record, new(bool)))
+		steps = append(steps, s.Standbys.NewArrivalStep(move.Peer, manifest.Volume, record, true, new(bool)))
 	}
 	markUnconfirmed(&record, restore)
 	move.Root, move.Lineage = record.Root, record.Lineage

@@ -2,8 +2,6 @@ package migration
 
 import (
 	"context"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -210,7 +208,7 @@ func TestPromotedVolumeIsUnusableUntilThreeNodesHaveItsRecord(t *testing.T) {
 		m.createStandby(a, b)
 		ctx, cancel := context.WithCancel(m.ctx)
 		b.database.SetBeforeCommit(func(_ context.Context, writes []catalog.Write) {
-			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return strings.HasPrefix(write.Key, "standby-event/") }) {
+			if writesCollection(writes, "standby-event") {
 				b.database.SetBeforeCommit(func(context.Context, []catalog.Write) { cancel() })
 			}
 		})
@@ -255,7 +253,7 @@ func TestInterruptedPromotionCompletesAfterARestoreOfItsSource(t *testing.T) {
 		m.waitForStandby(a)
 		ctx, cancel := context.WithCancel(m.ctx)
 		b.database.SetBeforeCommit(func(_ context.Context, writes []catalog.Write) {
-			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return strings.HasPrefix(write.Key, "standby-event/") }) {
+			if writesCollection(writes, "standby-event") {
 				time.AfterFunc(time.Millisecond, cancel)
 			}
 		})
@@ -301,7 +299,7 @@ func TestStandbyIsRefusedForAVolumeThatIsRenamedDuringTheCommand(t *testing.T) {
 		record, err := a.Catalog.GetVolumeByName(m.ctx, volumeName)
 		require.NoError(m.t, err)
 		a.database.SetBeforeCommit(func(_ context.Context, writes []catalog.Write) {
-			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return strings.HasPrefix(write.Key, "standby-grant/") }) {
+			if writesCollection(writes, "standby-grant") {
 				a.database.SetBeforeCommit(func(context.Context, []catalog.Write) {})
 				_, err := a.Catalog.UpdateVolume(m.ctx, record, func(current *catalog.Volume) error {
 					current.StartLineage()

@@ -96,6 +96,7 @@ type HeadRequest struct {
 type PublishedHead struct {
 	Head
 	Lineage id.Lineage
+	Epoch   id.Epoch
 	// Imports is empty unless the volume has just switched over from the cluster of its standby.
 	Imports []id.Move
 	// WriterNode is empty if the volume is detached.
@@ -127,7 +128,7 @@ func (l *Lifecycle) PublishHead(ctx context.Context, request HeadRequest) (resul
 		if result.Head = NewHead(volume, now); volume.Attachment != nil {
 			result.WriterNode = volume.Attachment.Node
 		}
-		result.Lineage, result.Imports = volume.GetLineage(), volume.Imports
+		result.Lineage, result.Epoch, result.Imports = volume.GetLineage(), volume.Epoch, volume.Imports
 		return CheckMovable(volume)
 	}
 	if request.Retain == nil {

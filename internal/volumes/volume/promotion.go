@@ -18,7 +18,10 @@ import (
 // maxSupersededPrefixLength leaves room in a name for the suffix of a superseded volume.
 const maxSupersededPrefixLength = 200
 
-var errPromotionComplete = errors.New("the promotion is complete")
+var (
+	errPromotionComplete = errors.New("the promotion is complete")
+	errLineageEnded      = errors.New("the volume has another lineage")
+)
 
 // PromoteHead creates a volume with the name and the history of a standby, restored to the instant that selectInstant returns.
 // It starts a new lineage, and refuses the instants after the watermark, at which the source may have had further writes.
@@ -95,34 +98,38 @@ func FormatSupersededName(name string, volumeID id.Volume) string {
 	return fmt.Sprintf("%.*s-superseded-%s", maxSupersededPrefixLength, name, volumeID)
 }
 
-// Supersede fences the writer of a volume whose standby takes its place. The volume remains, on hold and in a new lineage,
-// as NAME-superseded-ID, so no workload that knows name reaches it again. steps join the transaction of the rename. A repetition completes the fence.
-func (f *Fencer) Supersede(ctx context.Context, volumeID id.Volume, name, successorCluster string, steps ...catalog.Option) (newName string, _ error) {
-	volume, err := f.config.Catalog.GetVolume(ctx, volumeID)
+// Supersede fences the writer of a volume whose lineage continues in successorCluster. The volume remains, on hold and in a new lineage,
+// as NAME-superseded-ID, so no workload that knows name reaches it again. onFence is a step of the transaction of the rename.
+// If the volume has another lineage already, Supersede only completes an interrupted fence.
+func (f *Fencer) Supersede(
+	ctx context.Context, volumeID id.Volume, lineage id.Lineage, name, successorCluster string, onFence func(*catalog.Transaction, catalog.Volume) error,
+) error {
+	record, err := f.config.Catalog.GetVolume(ctx, volumeID)
 	if err != nil {
-		return "", err
+		return err
 	}
-	if volume.GetClaimedName() != name {
-		return volume.Name, f.resumeFence(ctx, volume)
-	}
-	newName = FormatSupersededName(name, volumeID)
-	_, err = f.fenceWithConditions(ctx, volume, func(volume *catalog.Volume) error {
+	var current *catalog.Volume
+	_, err = f.fenceWithConditions(ctx, record, func(volume *catalog.Volume) error {
+		if current = volume; volume.GetLineage() != lineage {
+			return errLineageEnded
+		}
 		if isPurged(*volume) {
 			return checkNotDeleted(*volume)
 		}
 		if err := checkNotLeaving(*volume); err != nil { // Its message has the present name.
 			return err
 		}
-		if volume.Name != newName {
-			volume.StartLineage()
-		}
-		volume.Name, volume.Hold = newName, true
+		volume.StartLineage()
+		volume.Name, volume.Hold = FormatSupersededName(name, volumeID), true
 		if len(volume.Labels) < labels.MaxCount {
 			labeled := map[string]string{}
 			maps.Copy(labeled, volume.Labels)
 			labeled[claimlabels.SupersededByLabel], volume.Labels = successorCluster, labeled
 		}
 		return nil
-	}, steps...)
-	return newName, ignoreFullPool(err)
+	}, func(tx *catalog.Transaction) error { return onFence(tx, *current) })
+	if errors.Is(err, errLineageEnded) {
+		return f.resumeFence(ctx, *current)
+	}
+	return ignoreFullPool(err)
 }

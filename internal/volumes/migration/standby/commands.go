@@ -29,19 +29,19 @@ func (s *Service) handleCreate(ctx context.Context, peer string, request feedReq
 		switch stored = existing; {
 		case ignoreMissingStandby(err) != nil:
 			return err
-		case err != nil, isOther && current.Promotion.IsSettled && len(current.Guards) < maxGuardCount:
+		case err != nil, (isOther && current.Promotion.IsSettled || current.Promotion.IsSwitchOver) && len(current.Guards) < maxGuardCount:
 			stored = s.newStandby(peer, request)
-			return cmp.Or(refusal, s.replaceStandby(tx, existing, current, stored, progress{}))
+			return cmp.Or(refusal, s.checkRetention(current, request), s.replaceStandby(tx, existing, current, stored, progress{}))
 		case isOther:
 			return fmt.Errorf("%w: cluster %q has a standby of another volume %q; its administrator can run `varve standby delete %[3]s`",
 				volume.ErrExists, s.Cluster, request.Name)
 		case current.Promotion.To != 0:
 			return fmt.Errorf("%w: cluster %q has promoted its standby of %q to %s", volume.ErrExists, s.Cluster, request.Name, current.Promotion.To)
 		case current.Failure.State != Stopped:
-			return nil
+			return s.checkRetention(current, request)
 		}
 		current.Failure = failure{}
-		return r.progress.Write(tx, request.Name, current)
+		return cmp.Or(s.checkRetention(current, request), r.progress.Write(tx, request.Name, current))
 	})
 	if err != nil {
 		return struct{}{}, err

@@ -29,6 +29,8 @@ type event struct {
 	// Promotion and Volume, in its first state, are set for standbyPromoted.
 	Promotion promotion       `cbor:",omitzero"`
 	Volume    *catalog.Volume `cbor:",omitempty"`
+	// Epoch is, for volumeSuperseded, that of the fenced volume. Whatever changes its content raises it.
+	Epoch id.Epoch `cbor:",omitempty"`
 	// LossTime is that of the restore which could not recover all of Volume.
 	LossTime clock.Timestamp `cbor:",omitempty"`
 }

@@ -28,6 +28,11 @@ func computeMinRetention(head volume.Head) time.Duration {
 	return head.Retention - min(head.Retention/2, retentionMargin)
 }
 
+// getLongestRetention is the inverse of computeMinRetention.
+func (p progress) getLongestRetention() time.Duration {
+	return p.MinRetention + min(p.MinRetention, retentionMargin)
+}
+
 // planProgress returns current with head, and the steps that create and delete the pins of guards.
 func (f *follower) planProgress(ctx context.Context, reader timeindex.Reader, current progress, head volume.Head) (next progress, steps []catalog.Option, _ error) {
 	next = progress{Head: head, MinRetention: max(current.MinRetention, computeMinRetention(head))}
@@ -61,7 +66,7 @@ func (f *follower) planProgress(ctx context.Context, reader timeindex.Reader, cu
 	if len(next.Guards) == maxGuardCount {
 		remedy := "it continues when one expires"
 		if computeMinRetention(head) < current.MinRetention {
-			remedy = fmt.Sprintf("raise the volume's retention to %s again, or delete and create the standby", current.MinRetention+min(current.MinRetention, retentionMargin))
+			remedy = fmt.Sprintf("raise the volume's retention to %s again, or delete and create the standby", current.getLongestRetention())
 		}
 		return next, nil, fmt.Errorf("%w, and the standby has %d guards, which is the limit; %s", errTooManyGuards, maxGuardCount, remedy)
 	}

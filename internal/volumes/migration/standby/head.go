@@ -63,7 +63,7 @@ func (s *Service) publishHead(ctx context.Context, grant feed, request volume.He
 	request.Volume = grant.Volume
 	result, err := s.Volumes.PublishHead(ctx, request)
 	if err == nil && result.Lineage != grant.Lineage {
-		err = s.checkSuperseded(ctx, grant)
+		err = s.checkSuperseded(ctx, grant, result.Epoch)
 	}
 	if err != nil {
 		return volume.PublishedHead{}, s.translateMissingVolume(grant, err)

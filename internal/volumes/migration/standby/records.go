@@ -30,7 +30,7 @@ type feed struct {
 	// HoldPin has the GC hold of a slow copy in the standby cluster.
 	HoldPin   id.Pin `cbor:",omitempty"`
 	CreatedAt clock.Timestamp
-	// IsPromoted is the only field of a standby that changes. That ends a copy in progress, which would delay the fence of the source.
+	// IsPromoted is the only field of a standby that changes outside a restore. That ends a copy in progress, which would delay the fence of the source.
 	IsPromoted bool `cbor:",omitempty"`
 }
 

@@ -71,8 +71,12 @@ func (s *Service) replayFeedEvent(lost event) catalog.Option {
 			return r.replaceGrant(tx, lost.Feed)
 		case standbyCreated:
 			former, current, err := r.readStandby(tx, name)
-			if err = ignoreMissingStandby(err); err != nil || former.CreatedAt > lost.Feed.CreatedAt || former.ID == lost.Feed.ID && !current.Promotion.IsSwitchOver {
+			if err = ignoreMissingStandby(err); err != nil || former.CreatedAt >= lost.Feed.CreatedAt {
 				return cmp.Or(err, registry.ErrUnchanged)
+			}
+			if former.ID == lost.Feed.ID && !current.Promotion.IsSwitchOver {
+				former.CreatedAt = lost.Feed.CreatedAt // ReconcileFeeds compares it with the arrivals.
+				return r.standbys.Write(tx, name, former)
 			}
 			return s.replaceStandby(tx, former, current, lost.Feed, progress{IsLost: true})
 		}
@@ -93,54 +97,6 @@ func (r *Records) replayPromotion(lost event, hasVolume bool) catalog.Option {
 		}
 		return cmp.Or(err, r.putEvent(lost)(tx))
 	}
-}
-
-// ReconcileFeeds follows the selection of the owners. It points each grant to the volume with its name and lineage,
-// because a replay gives an arrived volume another ID, and ends the grants and standbys that a switch-over has reversed.
-func (s *Service) ReconcileFeeds(ctx context.Context) error {
-	r := s.Records
-	grants, grantsErr := listValues(ctx, r.grants)
-	standbys, standbysErr := listValues(ctx, r.standbys)
-	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
-	successors, successorsErr := s.ListEndedLineages(ctx, false)
-	if err := errors.Join(grantsErr, standbysErr, volumesErr, successorsErr); err != nil {
-		return err
-	}
-	var steps []catalog.Option
-	lineages := map[string]id.Lineage{}
-	for _, record := range volumes {
-		lineages[record.Name] = record.GetLineage()
-		grant := grants[record.Name]
-		if grant.Lineage != record.GetLineage() {
-			continue
-		}
-		if delete(grants, grant.Name); grant.Volume != record.ID {
-			rebound := grant
-			rebound.Volume = record.ID
-			steps = append(steps, func(tx *catalog.Transaction) error {
-				return cmp.Or(requireFeed(r.grants, grant)(tx), r.grants.Write(tx, grant.Name, rebound))
-			})
-		}
-	}
-	for name, grant := range grants { // A promotion may still need the grant of a superseded volume.
-		if standby := standbys[name]; standby.Lineage == grant.Lineage && !standby.IsPromoted && successors[grant.Lineage] != grant.Peer {
-			steps = append(steps, func(tx *catalog.Transaction) error {
-				return cmp.Or(requireFeed(r.grants, grant)(tx), r.deleteGrant(grant)(tx))
-			})
-		}
-	}
-	for name, standby := range standbys { // A lineage whose successor is in the peer has been here, and was superseded.
-		if !standby.IsPromoted && (lineages[name] == standby.Lineage || successors[standby.Lineage] == standby.Peer) {
-			steps = append(steps, func(tx *catalog.Transaction) error {
-				_, current, err := r.readStandby(tx, name)
-				return cmp.Or(err, requireFeed(r.standbys, standby)(tx), s.retireStandby(tx, standby, current, false))
-			})
-		}
-	}
-	return runConcurrently(steps, func(step catalog.Option) error {
-		_, err := s.Catalog.Transact(ctx, step)
-		return err
-	})
 }
 
 // ListLostPromotions returns the names of the promoted volumes that the restore at restoreTime has not recovered completely.

@@ -14,6 +14,10 @@ import (
 // settlePromotion completes an interrupted promotion, and repeats the fence of the source until that answers. It deletes the standby once its minimum retention has
 // passed too. Until then, the standby lets an interrupted promotion continue, and keeps its guards.
 func (f *follower) settlePromotion(ctx context.Context, current catalog.Record[progress]) error {
+	// With an outdated cache, current may belong to a later standby of the name, which has another source.
+	if standby, err := f.Records.standbys.Get(ctx, f.standby.Name); err != nil || standby.Value != f.standby {
+		return ignoreNotFound(err)
+	}
 	next := current.Value
 	if next.Promotion.IsSettled {
 		horizon, _, err := f.Volumes.GetHorizon(ctx, next.MinRetention)

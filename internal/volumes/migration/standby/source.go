@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,6 +19,8 @@ type feedRequest struct {
 	ID      id.Move
 	Name    string
 	Lineage id.Lineage
+	// Retention is that of the volume, for createMethod and checkRetentionMethod.
+	Retention time.Duration `cbor:",omitempty"`
 }
 
 func (f feed) newRequest() feedRequest {
@@ -46,7 +49,9 @@ func (s *Service) Create(ctx context.Context, name, peer string) error {
 		return err
 	}
 	if err = s.saveEvent(ctx, stored.getEventID()); err == nil {
-		_, err = callPeer[struct{}](ctx, s, peer, peerTimeout, createMethod, grant.newRequest())
+		request := grant.newRequest()
+		request.Retention = source.Retention
+		_, err = callPeer[struct{}](ctx, s, peer, peerTimeout, createMethod, request)
 	}
 	if err != nil && stored == grant {
 		return errors.Join(err, s.removeGrant(ctx, grant))

@@ -5,6 +5,7 @@
 //   - A standby is a pin and not a volume. It has no epoch, no writer and no imports.
 //   - Every block that a head or a guard retains has had three copies in this cluster, and every page was parsed.
 //   - A head has every write timestamped through its watermark.
+//     It has no other write, and comes from the owner of the lineage, or from the volume in which a fence has ended that.
 //   - The first state that a standby received for an instant stays readable for its minimum retention,
 //     whatever the source sends later. A head that would change it leaves the previous one as a guard.
 //   - No request of a peer shortens or deletes a standby.
@@ -58,6 +59,8 @@ var (
 	supersedeMethod = transport.Method{Code: 0x0874, Name: "standby.supersede"}
 	// The source calls this one before a switch-over.
 	advanceMethod = transport.Method{Code: 0x0878, Name: "standby.advance"}
+	// The source calls this one before it shortens a retention.
+	checkRetentionMethod = transport.Method{Code: 0x087b, Name: "standby.check-retention"}
 )
 
 const (
@@ -104,6 +107,7 @@ func NewService(config Config) *Service {
 	link.Handle(s.Link, headMethod, s.handleHead)
 	link.Handle(s.Link, endMethod, s.handleEnd)
 	link.Handle(s.Link, supersedeMethod, s.handleSupersede)
+	link.Handle(s.Link, checkRetentionMethod, s.handleCheckRetention)
 	s.registerPromotionHandlers()
 	return s
 }

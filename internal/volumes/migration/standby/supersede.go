@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 )
@@ -29,44 +31,57 @@ func (s *Service) registerPromotionHandlers() {
 	})
 }
 
-// handleSupersede returns an instant after which the volume has no write under its name.
+// handleSupersede returns an instant after which the lineage has no write.
 func (s *Service) handleSupersede(ctx context.Context, peer string, request feedRequest) (clock.Timestamp, error) {
 	restoreErr := s.checkRestoreConfirmed(ctx)
 	grant, err := s.getGrant(ctx, peer, request)
 	if err == nil {
-		err = s.translateMissingVolume(grant, s.supersedeVolume(ctx, grant))
+		err = s.supersedeVolume(ctx, grant)
 	}
-	if !errors.Is(err, errStopped) {
-		return s.Clock.ReadInterval().Latest, err
+	if err != nil && !errors.Is(err, errStopped) {
+		return 0, err
 	}
-	// That error ends the calls, but a restore may yet recover the grant or its volume. An earlier fence holds without them.
 	ended, getErr := s.Records.events.Get(ctx, getSupersessionID(request.Lineage).String())
-	if ended.Value.Feed.ID == request.ID && ended.Value.Feed.Peer == peer {
-		err = nil
+	switch fenced := ended.Value.Feed; {
+	case ignoreNotFound(getErr) != nil:
+		return 0, getErr
+	case fenced.ID != request.ID || fenced.Peer != peer: // errStopped ends the calls, but a restore may yet recover the grant or its volume.
+		return 0, cmp.Or(restoreErr, err, s.newFormerCopyError(grant))
+	case err != nil || fenced.Volume != grant.Volume: // An earlier fence holds without them, but may have been interrupted.
+		if err := s.supersedeVolume(ctx, fenced); err != nil && !errors.Is(err, errStopped) {
+			return 0, err
+		}
 	}
-	return s.Clock.ReadInterval().Latest, cmp.Or(restoreErr, ignoreNotFound(getErr), err)
+	return s.Clock.ReadInterval().Latest, s.saveEvent(ctx, ended.Value.ID)
 }
 
-// supersedeVolume fences the volume of grant in favor of grant.Peer, and returns once that is in the handover records.
+// supersedeVolume fences the volume of grant in favor of grant.Peer and stores the event of that, unless the volume has another lineage.
 func (s *Service) supersedeVolume(ctx context.Context, grant feed) error {
-	ended := event{ID: getSupersessionID(grant.Lineage), Kind: volumeSuperseded, Feed: grant}
-	newName, err := s.Volumes.Supersede(ctx, grant.Volume, grant.Name, grant.Peer, s.Records.putEvent(ended))
-	if err == nil {
-		err = s.checkSuperseded(ctx, grant)
+	newName := ""
+	err := s.Volumes.Supersede(ctx, grant.Volume, grant.Lineage, grant.Name, grant.Peer, func(tx *catalog.Transaction, fenced catalog.Volume) error {
+		newName = fenced.Name
+		return s.Records.putEvent(event{ID: getSupersessionID(grant.Lineage), Kind: volumeSuperseded, Feed: grant, Epoch: fenced.Epoch})(tx)
+	})
+	if err == nil && newName != "" {
+		s.Logger.Warn("a peer has taken over a volume, which is fenced, renamed and on hold", "volume", grant.Name, "name", newName, "peer", grant.Peer)
 	}
-	if err != nil {
-		return err
-	}
-	s.Logger.Warn("a peer has taken over a volume, which is fenced, renamed and on hold", "volume", grant.Name, "name", newName, "peer", grant.Peer)
-	return s.saveEvent(ctx, ended.ID)
+	return s.translateMissingVolume(grant, err)
 }
 
-// checkSuperseded fails with errStopped unless the lineage of grant has ended in its volume, in favor of its standby.
-// A restored catalog can have a grant for a former copy, whose lineage has continued elsewhere.
-func (s *Service) checkSuperseded(ctx context.Context, grant feed) error {
+// checkSuperseded fails with errStopped unless the lineage of grant has ended in its volume, in favor of its standby, and epoch is still that of the fence.
+func (s *Service) checkSuperseded(ctx context.Context, grant feed, epoch id.Epoch) error {
 	ended, err := s.Records.events.Get(ctx, getSupersessionID(grant.Lineage).String())
-	if err = ignoreNotFound(err); err == nil && (ended.Value.Feed.ID != grant.ID || ended.Value.Feed.Volume != grant.Volume) {
-		return fmt.Errorf("%w: a restore of the catalog of cluster %q has renamed volume %q, which may have continued elsewhere", errStopped, s.Cluster, grant.Name)
+	switch {
+	case ignoreNotFound(err) != nil:
+		return err
+	case ended.Value.Feed.ID != grant.ID || ended.Value.Feed.Volume != grant.Volume:
+		return s.newFormerCopyError(grant)
+	case ended.Value.Epoch != epoch:
+		return fmt.Errorf("%w: a promotion has superseded volume %q, which was attached or restored since; repeat the promotion", errStopped, grant.Name)
 	}
-	return err
+	return nil
+}
+
+func (s *Service) newFormerCopyError(grant feed) error {
+	return fmt.Errorf("%w: a catalog restore or a claim has renamed volume %q in cluster %q, and it may have continued elsewhere", errStopped, grant.Name, s.Cluster)
 }

@@ -78,13 +78,14 @@ func (s *Service) handleAdvance(ctx context.Context, peer string, request advanc
 }
 
 // StoreSealedHead advances the standby of a volume that peer offers. After a failure, NewArrivalStep keeps the standby as it is.
-func (s *Service) StoreSealedHead(ctx context.Context, peer string, offered catalog.Volume) {
+// requireUndecided must fail once the move has an outcome, because the volume may then have newer writes.
+func (s *Service) StoreSealedHead(ctx context.Context, peer string, offered catalog.Volume, requireUndecided catalog.Option) {
 	storeContext, cancel := context.WithTimeout(ctx, sealedHeadTimeout)
 	defer cancel()
 	request := feedRequest{ID: deriveFeedID(offered.GetLineage(), peer, s.Cluster), Name: offered.Name}
 	if err := s.advanceTo(storeContext, peer, request, func(previous volume.Head) (volume.Head, bool) {
 		return volume.NewHead(offered, previous.Watermark), !hasSealedHead(previous, offered)
-	}); err != nil && ctx.Err() == nil {
+	}, requireUndecided); err != nil && ctx.Err() == nil {
 		s.Logger.Warn("a standby lacks the last writes of a volume that switches over, so the move pulls them afterwards", "volume", offered.Name, "error", err)
 	}
 }
@@ -96,7 +97,9 @@ func hasSealedHead(head volume.Head, offered catalog.Volume) bool {
 }
 
 // advanceTo stores the head that selectHead returns, beside the standby's follower. It does not start a first copy.
-func (s *Service) advanceTo(ctx context.Context, peer string, request feedRequest, selectHead func(previous volume.Head) (_ volume.Head, isNew bool)) error {
+func (s *Service) advanceTo(
+	ctx context.Context, peer string, request feedRequest, selectHead func(previous volume.Head) (_ volume.Head, isNew bool), conditions ...catalog.Option,
+) error {
 	if err := id.ValidateName(request.Name); err != nil {
 		return err
 	}
@@ -115,7 +118,7 @@ func (s *Service) advanceTo(ctx context.Context, peer string, request feedReques
 		}
 		steps, err := (&follower{Service: s, standby: standby.Value, isFast: true}).storeHead(ctx, current, head)
 		if err == nil {
-			_, err = s.Catalog.Transact(ctx, steps...)
+			_, err = s.Catalog.Transact(ctx, append(steps, conditions...)...)
 		}
 		if !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, catalog.ErrBelowFloor) {
 			return err
@@ -123,12 +126,13 @@ func (s *Service) advanceTo(ctx context.Context, peer string, request feedReques
 	}
 }
 
-// RequireNoPromotion is a step of every import. It fails with ErrRefused if this cluster has promoted its standby of offered.
-func (r *Records) RequireNoPromotion(offered catalog.Volume) catalog.Option {
+// CheckImport is a step of every import from peer. It fails with ErrRefused if this cluster has promoted its standby of offered, or if another needs the name.
+func (s *Service) CheckImport(peer string, offered catalog.Volume) catalog.Option {
+	r := s.Records
 	return func(tx *catalog.Transaction) error {
 		standby, _, err := r.standbys.Read(tx, offered.Name)
 		if err != nil || !standby.Value.IsPromoted || standby.Value.Lineage != offered.GetLineage() {
-			return err
+			return cmp.Or(err, s.checkArrivalName(standby.Value, peer, offered.GetLineage()))
 		}
 		current, _, err := r.progress.Read(tx, offered.Name)
 		if done := current.Value.Promotion; err == nil && !done.IsSwitchOver {
@@ -138,22 +142,27 @@ func (r *Records) RequireNoPromotion(offered catalog.Volume) catalog.Option {
 	}
 }
 
-// NewArrivalStep returns the step of the import that turns offered into imported. It ends the standby, and grants one to peer.
-// It sets hasRoot if this cluster has all that offered.Root retains. SaveFeeds must follow.
-func (s *Service) NewArrivalStep(peer string, offered, imported catalog.Volume, hasRoot *bool) catalog.Option {
+// NewArrivalStep returns the step of the import that turns offered into imported. It ends the volume's standby. A switch-over also grants one
+// to peer, and sets hasRoot if this cluster has all that offered.Root retains. SaveFeeds must follow.
+func (s *Service) NewArrivalStep(peer string, offered, imported catalog.Volume, isSwitchOver bool, hasRoot *bool) catalog.Option {
 	r, grant := s.Records, s.newGrant(imported, peer)
 	return func(tx *catalog.Transaction) error {
-		*hasRoot = false
-		if err := r.replaceGrant(tx, grant); err != nil {
-			return err
+		if *hasRoot = false; isSwitchOver {
+			if err := r.replaceGrant(tx, grant); err != nil {
+				return err
+			}
 		}
 		standby, current, err := r.readStandby(tx, imported.Name)
-		if err != nil || standby.ID != deriveFeedID(offered.GetLineage(), peer, s.Cluster) || standby.Peer != peer || standby.IsPromoted {
+		if err != nil || !s.followsLineage(standby, peer, offered.GetLineage()) || standby.IsPromoted {
 			return ignoreMissingStandby(err)
 		}
-		*hasRoot = hasSealedHead(current.Head, offered)
+		*hasRoot = isSwitchOver && hasSealedHead(current.Head, offered)
 		return s.retireStandby(tx, standby, current, *hasRoot && retainsHistory(offered, current.MinRetention))
 	}
+}
+
+func (s *Service) followsLineage(standby feed, peer string, lineage id.Lineage) bool {
+	return standby.Peer == peer && standby.ID == deriveFeedID(lineage, peer, s.Cluster)
 }
 
 // retainsHistory reports whether the settings of offered, which the source chooses, keep each instant for minRetention.
