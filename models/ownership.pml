@@ -8,6 +8,7 @@
  * UNPAIR lets a restored cluster give up a peer. LOSE_RECORDS lets one restore lose the cluster's records.
  * ABANDON lets a source take a volume back from a stopped destination, which returns with a restored catalog.
  * PROMOTE gives cluster 0 a standby in cluster 2. A move between them is a switch-over, and a promotion starts a successor, which is another lineage.
+ * STOP_FEED lets an administrator delete a grant, which a restore can bring back, and checks the copies that serve heads.
  * FORCE adds promotions without the source's answer, whether or not it is stopped.
  * CLAIM lets an administrator claim one unconfirmed copy while no peer and no record answers.
  */
@@ -41,6 +42,10 @@
 #define CLAIMED 1
 #define OVERRULED 2
 
+/* A copy that has left the lineage: with the epoch of its fence, or with a later one. */
+#define FENCED 1
+#define CHANGED 2
+
 #define RUNNING 0
 #define DECIDING 1
 #define REPLAYING 2
@@ -59,7 +64,7 @@ typedef Catalog {
 	byte successor;
 	/* The source has answered after the promotion, so the standby calls it no more. */
 	bool is_settled;
-	byte notice
+	byte notice, former_copy
 }
 
 typedef Cluster {
@@ -129,7 +134,7 @@ inline copy_catalog(to, from) {
 	to.is_leaving = from.is_leaving;
 	to.promoted_epoch = from.promoted_epoch;
 	to.has_grant = from.has_grant; to.has_standby = from.has_standby; to.successor = from.successor;
-	to.is_settled = from.is_settled; to.notice = from.notice;
+	to.is_settled = from.is_settled; to.notice = from.notice; to.former_copy = from.former_copy;
 	for (i : 0 .. MOVE_COUNT - 1) { to.stages[i] = from.stages[i] }
 }
 
@@ -138,6 +143,14 @@ inline replace_epoch(cluster, previous, next) {
 	:: cluster.catalog.unconfirmed_epochs & BIT(previous) -> cluster.catalog.unconfirmed_epochs = cluster.catalog.unconfirmed_epochs & ~BIT(previous) | BIT(next)
 	:: else
 	fi
+}
+
+inline keep_former_copy(cluster, condition, value) {
+#ifdef STOP_FEED
+	cluster.catalog.former_copy = (condition -> value : cluster.catalog.former_copy)
+#else
+	skip
+#endif
 }
 
 inline start_move(d) {
@@ -285,7 +298,7 @@ inline select_owner() {
 	own = false;
 	for (i : 0 .. MOVE_COUNT - 1) { own = own || C.catalog.stages[i] == UNDECIDED && moves[i].source == c && moves[i].epoch > epoch }
 	if
-	:: epoch == 0 || epoch < C.highest_epoch || C.has_other_owner -> C.catalog.unconfirmed_epochs = 0
+	:: epoch == 0 || epoch < C.highest_epoch || C.has_other_owner -> keep_former_copy(C, epoch > 0, CHANGED); C.catalog.unconfirmed_epochs = 0
 	:: else ->
 		if
 		:: own -> C.catalog.unconfirmed_epochs = BIT(epoch)
@@ -338,7 +351,7 @@ end:
 		restore_count++;
 		copy_catalog(C.catalog, C.backup);
 		C.catalog.unconfirmed_epochs = C.catalog.unconfirmed_epochs | BIT(C.catalog.owned_epoch) & ~1;
-		C.catalog.owned_epoch = 0; C.catalog.is_leaving = false;
+		C.catalog.owned_epoch = 0; C.catalog.is_leaving = false; keep_former_copy(C, C.catalog.former_copy != NONE, CHANGED);
 		for (i : 0 .. MOVE_COUNT - 1) { moves[i].is_importing = moves[i].is_importing && moves[i].destination != c }
 		C.phase = STOPPED; m = 0; C.replayed = 0; C.asked = 0; C.highest_epoch = 0; C.has_other_owner = false }
 #ifdef LOSE_RECORDS
@@ -371,7 +384,16 @@ end:
 #define IS_CURRENT (C.catalog.promoted_epoch == 0)
 #endif
 #define CAN_PROMOTE (IS_ACTIVE(C) && C.catalog.has_standby && C.catalog.successor == NONE && C.catalog.owned_epoch + C.catalog.unconfirmed_epochs == 0 && IS_CURRENT)
-#ifdef SKIP_SUPERSESSION_RECORD
+#if defined(FOLLOW_FORMER_COPY)
+#define IS_FENCED_COPY (C.catalog.former_copy != NONE)
+#elif defined(FOLLOW_CHANGED_COPY)
+#define IS_FENCED_COPY (C.catalog.former_copy != NONE && C.catalog.promoted_epoch == ENDED)
+#else
+#define IS_FENCED_COPY (C.catalog.former_copy == FENCED)
+#endif
+#if defined(TAKE_RENAME_FOR_FENCE)
+#define HAS_ANSWERED (SOURCE.catalog.has_grant && SOURCE.catalog.former_copy == CHANGED)
+#elif defined(SKIP_SUPERSESSION_RECORD)
 #define HAS_ANSWERED (SOURCE.phase == RUNNING && SOURCE.catalog.promoted_epoch == ENDED && SOURCE.catalog.successor == NONE)
 #else
 #define HAS_ANSWERED (SOURCE.phase == RUNNING && SOURCE.recorded_promotion == ENDED && SOURCE.catalog.successor == NONE)
@@ -390,7 +412,13 @@ end:
 	do
 	/* The command or, after it, the standby has the source supersede its volume. */
 	:: d_step { (CAN_PROMOTE || HAS_SUCCESSOR(c) && !C.catalog.is_settled) && SOURCE.catalog.has_grant && IS_WRITABLE(OTHER_END(c)) ->
-		SOURCE.catalog.promoted_epoch = ENDED; SOURCE.catalog.owned_epoch = 0 }
+		SOURCE.catalog.promoted_epoch = ENDED; SOURCE.catalog.owned_epoch = 0; keep_former_copy(SOURCE, true, FENCED) }
+#ifdef STOP_FEED
+	:: d_step { IS_ACTIVE(C) && C.catalog.has_grant -> C.catalog.has_grant = false; C.recorded_grant = false }
+	/* A head must come from the last owner, while it is that or as its fence has left it. */
+	:: d_step { IS_ACTIVE(C) && C.catalog.has_grant && (IS_WRITABLE(c) || IS_FENCED_COPY) &&
+		(last_owner != c || !IS_WRITABLE(c) && C.catalog.former_copy != FENCED) -> assert(false) }
+#endif
 	:: d_step { CAN_PROMOTE && HAS_ANSWERED -> C.catalog.successor = UNRECORDED; C.catalog.promoted_epoch = ENDED; C.recorded_standby = true }
 #ifdef FORCE
 	:: d_step { CAN_PROMOTE && !may_be_unfenced && !has_successor -> C.catalog.successor = UNRECORDED; C.catalog.promoted_epoch = ENDED; may_be_unfenced = true }

@@ -24,6 +24,10 @@ func TestOwnershipModel(t *testing.T) {
 		defines:   []string{"PROMOTE", "FORCE"},
 		mutations: []string{"SKIP_PROMOTION_RECORD", "SKIP_GRANT_RECORD", "SKIP_REVERSE_GRANT", "SKIP_REPLAYED_REVERSAL", "MOVE_AWAY_FROM_STANDBY", "IMPORT_AFTER_PROMOTION", "PROMOTE_STALE_STANDBY"},
 	}, {
+		name:      "restored grants",
+		defines:   []string{"PROMOTE", "STOP_FEED", "RESTORE_COUNT=1"},
+		mutations: []string{"FOLLOW_FORMER_COPY", "FOLLOW_CHANGED_COPY", "TAKE_RENAME_FOR_FENCE"},
+	}, {
 		name:      "a false claim",
 		defines:   []string{"CLAIM"},
 		mutations: []string{"SKIP_CLAIM_RECORD"},
