@@ -2,6 +2,7 @@ package clocksync_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/clocksync"
 )
 
 // stepVoters returns the instant of the step, in the time before it.
@@ -164,4 +166,54 @@ func TestStepIsLocalUnlessTheVotersHaveSeenIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With voters down, a paused clock could be the median of all, and it agrees with the estimate of a node that shared the pause.
+func TestPauseOfAMinorityIsLocalWhileVotersAreDown(t *testing.T) {
+	for _, pause := range []time.Duration{300 * time.Millisecond, 20 * time.Second} {
+		for _, test := range []struct {
+			pausedCount, downCount int
+			isCorrected            bool
+		}{{1, 2, false}, {2, 1, false}, {2, 2, false}, {1, 2, true}, {2, 1, true}, {2, 2, true}} {
+			t.Run(fmt.Sprintf("%s/%+v", pause, test), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					f := newFixture(t)
+					trackers := map[id.Node]*clocksync.Tracker{"node": f.tracker, "v0": f.startTracker(t, "v0"), "v4": f.startTracker(t, "v4")}
+					for _, name := range voterNames[2:][:test.downCount] {
+						f.network.Isolate(name)
+					}
+					time.Sleep(time.Minute)
+					f.pauseMachines(pause, append([]id.Node{"node"}, voterNames[:test.pausedCount]...)...)
+					if test.isCorrected {
+						f.stepVoters(voterNames[:test.pausedCount], pause)
+					}
+					time.Sleep(3 * time.Second)
+					for _, f.tracker = range trackers {
+						f.requireTracking(t, 0, narrowBound)
+					}
+					require.Empty(t, trackers["v4"].ListSteps(0))
+					for _, name := range []id.Node{"node", "v0"} {
+						steps := trackers[name].ListSteps(0)
+						require.Len(t, steps, 1, name)
+						require.True(t, steps[0].IsLocal, name)
+						require.InDelta(t, pause, steps[0].Size, float64(time.Millisecond), name)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestNewProcessAdoptsNoEstimateThatHasMissedAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startTracker(t, "v1")
+		f.startTracker(t, "v4")
+		f.network.Isolate("v2")
+		f.network.Isolate("v3")
+		time.Sleep(time.Minute)
+		f.pauseMachines(time.Hour, "v0", "v1")
+		f.tracker = f.startTracker(t, "v0")
+		f.requireTracking(t, 0, narrowBound)
+	})
 }

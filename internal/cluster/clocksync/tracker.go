@@ -141,17 +141,30 @@ func (t *Tracker) measureMedian(ctx context.Context) {
 	}
 	estimates := slices.Collect(maps.Values(t.voters))
 	voterCount := max(len(names), min(t.config.MinVoterCount, 2*len(estimates)-1)) // The estimates must be a majority.
-	median, isCertain := computeMedian(estimates, voterCount, t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic())
+	median, isCertain := t.selectMedian(estimates, voterCount)
 	if !isCertain && t.median.Load() == nil {
 		expected := t.readVotersClusterTime(ctx, estimates)
 		median, _ = computeMedian(estimates, voterCount, expected, t.config.Local.ReadMonotonic())
 	}
-	isNewOffset := t.storeMedian(median)
+	isNewOffset := t.storeMedian(median, voterCount)
 	if isNewOffset || isCertain {
 		t.certainAt = start.monotonic
 	}
 	t.witnesses.addRound(t.voters, isNewOffset)
 	t.confirmedAt.Store(&start)
+}
+
+// selectMedian is computeMedian with the previous estimate as the expected time. After a pause of this machine, that estimate agrees
+// with the clocks that were paused too, so it first tries the estimate plus the duration of the pause.
+func (t *Tracker) selectMedian(estimates []estimate, voterCount int) (median estimate, isCertain bool) {
+	expected, now := t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic()
+	for _, pause := range t.witnesses.listPauses(t.config.Endpoint.GetSelf(), t.voters) {
+		median, isCertain = computeMedian(estimates, voterCount, expected.Add(pause.size), now)
+		if pause.matches(offsetChange{size: median.interval.Midpoint().Sub(expected), margin: minStepSize}) {
+			return median, isCertain
+		}
+	}
+	return computeMedian(estimates, voterCount, expected, now)
 }
 
 // readVotersClusterTime gives a new process the previous estimate that it lacks. If no voter of the last round is
@@ -161,11 +174,16 @@ func (t *Tracker) readVotersClusterTime(ctx context.Context, estimates []estimat
 		sample, err := t.probeVoter(ctx, voter, estimateMethod)
 		return sample, err == nil
 	})
-	wall := t.config.Local.ReadWall()
-	_, isVoter := t.voters[t.config.Endpoint.GetSelf()]
 	if len(samples) > 0 {
-		estimates = slices.Collect(maps.Values(samples))
-	} else if !isVoter {
+		var times []clock.Timestamp
+		for _, sample := range samples {
+			times = append(times, sample.extrapolateTo(t.config.Local.ReadMonotonic()).Midpoint())
+		}
+		slices.Sort(times)
+		return times[len(times)/2] // The upper median, because an estimate that has missed a pause is early.
+	}
+	wall := t.config.Local.ReadWall()
+	if _, isVoter := t.voters[t.config.Endpoint.GetSelf()]; !isVoter {
 		return wall
 	}
 	median, _ := computeMedian(estimates, len(estimates), wall, t.config.Local.ReadMonotonic())
@@ -206,7 +224,7 @@ func (t *Tracker) measureVoter(ctx context.Context, voter id.Node) (measured est
 }
 
 // storeMedian reports whether median is the first, or follows a step.
-func (t *Tracker) storeMedian(median estimate) (isNewOffset bool) {
+func (t *Tracker) storeMedian(median estimate, voterCount int) (isNewOffset bool) {
 	previous := t.median.Load()
 	if previous == nil {
 		t.drift.reference = median
@@ -220,7 +238,7 @@ func (t *Tracker) storeMedian(median estimate) (isNewOffset bool) {
 	expected := previous.extrapolateTo(median.measuredAt)
 	step, steps := measureStep(expected, median.interval), previous.steps
 	if step != 0 {
-		steps = t.addSteps(steps, previous.extrapolateTo(t.certainAt).Earliest, expected, median.interval)
+		steps = t.addSteps(steps, previous.extrapolateTo(t.certainAt).Earliest, expected, median.interval, voterCount)
 	}
 	t.median.Store(&trackedMedian{estimate: median, steps: steps})
 	if t.drift.excess > 0 && !wasDrifting {
@@ -231,9 +249,15 @@ func (t *Tracker) storeMedian(median estimate) (isNewOffset bool) {
 }
 
 // addSteps explains the difference between expected and measured by a local step, one of cluster time, or both.
-func (t *Tracker) addSteps(steps clock.StepList, windowStart clock.Timestamp, expected, measured clock.Interval) clock.StepList {
+func (t *Tracker) addSteps(steps clock.StepList, windowStart clock.Timestamp, expected, measured clock.Interval, voterCount int) clock.StepList {
 	window, size := clock.Interval{Earliest: windowStart, Latest: expected.Latest}, measureStep(expected, measured)
-	if lag, margin := t.witnesses.measureLocalLag(t.config.Endpoint.GetSelf(), t.voters); lag != 0 {
+	self := t.config.Endpoint.GetSelf()
+	isPause := func() bool { return size > 0 && t.witnesses.hasRunMeanwhile(self, t.voters, size) }
+	lag, margin := t.witnesses.measureLocalLag(self, t.voters)
+	if lag == 0 && isPause() && t.witnesses.countSteadyVoters(self, t.voters) <= voterCount/2 {
+		lag = size // The running voters are too few to outnumber the paused ones, but those cannot have held the median.
+	}
+	if lag != 0 {
 		remainder := measureStep(clock.Interval{Earliest: expected.Earliest.Add(lag - margin), Latest: expected.Latest.Add(lag + margin)}, measured)
 		t.config.Logger.Warn("this machine's clock stood still or jumped; a paused virtual machine causes that", "lag", size-remainder)
 		steps = steps.AddLocalStep(window, size-remainder)
@@ -244,6 +268,6 @@ func (t *Tracker) addSteps(steps clock.StepList, windowStart clock.Timestamp, ex
 	}
 	t.config.Logger.Warn("cluster time was stepped; check the voters' clocks", "step", size)
 	steps = steps.AddStep(window, size)
-	steps[len(steps)-1].IsPause = size > 0 && t.witnesses.hasRunMeanwhile(t.config.Endpoint.GetSelf(), t.voters, size)
+	steps[len(steps)-1].IsPause = isPause()
 	return steps
 }

@@ -1,6 +1,7 @@
 package clocksync
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,6 +69,22 @@ func (w stepWitnesses) listChanges(self id.Node, voters map[id.Node]estimate) (c
 func (w stepWitnesses) hasRunMeanwhile(self id.Node, voters map[id.Node]estimate, duration time.Duration) bool {
 	changes, _ := w.listChanges(self, voters)
 	return slices.ContainsFunc(changes, offsetChange{size: duration, margin: minStepSize}.matches)
+}
+
+// countSteadyVoters includes self if it is a voter.
+func (w stepWitnesses) countSteadyVoters(self id.Node, voters map[id.Node]estimate) int {
+	_, steadyCount := w.listChanges(self, voters)
+	if _, isVoter := voters[self]; isVoter {
+		steadyCount++
+	}
+	return steadyCount
+}
+
+// listPauses returns how long the local clock has stood still according to each voter that has run meanwhile, longest first.
+func (w stepWitnesses) listPauses(self id.Node, voters map[id.Node]estimate) []offsetChange {
+	changes, _ := w.listChanges(self, voters)
+	slices.SortFunc(changes, func(a, b offsetChange) int { return cmp.Compare(b.size, a.size) })
+	return slices.DeleteFunc(changes, func(change offsetChange) bool { return change.size < 0 })
 }
 
 // measureLocalLag returns the change, if any, on which more other voters agree than have kept their offset.
