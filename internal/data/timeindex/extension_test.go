@@ -76,6 +76,9 @@ func TestForgedRootsAreNoExtensionsOrInvalid(t *testing.T) {
 	appendRecord := func(root *rootPage, added record) {
 		root.timeline.records = append(slices.Clip(root.timeline.records), added)
 	}
+	writeEventLeaf := func(e editor) timelineRef {
+		return e.writeTimelinePage(f.ctx, timelineNode{records: []record{{kind: recordEvent, time: f.now, event: &Event{}}}})
+	}
 	var longReplay []record
 	for index := range block.Index(2*maxReplayIntervals*smallGeometry.checkpointInterval + 2) {
 		longReplay = append(longReplay, record{kind: recordZero, time: f.now - 1, extent: extent{span: span{index, index + 1}}})
@@ -121,6 +124,20 @@ func TestForgedRootsAreNoExtensionsOrInvalid(t *testing.T) {
 			}
 			root.timeline.children = append(slices.Clip(root.timeline.children), repeated)
 		}},
+		// A chain of such pages has any depth, and overflows the stack of a walk.
+		"subtree as high as its parent": {ErrCorruptPage, func(root *rootPage, e editor) {
+			leaf := writeEventLeaf(e)
+			inner := e.writeTimelinePage(f.ctx, timelineNode{children: []timelineRef{leaf, leaf}})
+			root.events.children = []timelineRef{e.writeTimelinePage(f.ctx, timelineNode{children: []timelineRef{leaf, inner}})}
+		}},
+		// An append to each of the next two would write such a page.
+		"rising heights": {ErrCorruptPage, func(root *rootPage, e editor) {
+			leaf := writeEventLeaf(e)
+			root.events.children = []timelineRef{leaf, e.writeTimelinePage(f.ctx, timelineNode{children: []timelineRef{leaf}})}
+		}},
+		"subtrees that lack their parent": {ErrCorruptPage, func(root *rootPage, e editor) {
+			root.events.children = slices.Repeat([]timelineRef{writeEventLeaf(e)}, smallGeometry.timelineFanout)
+		}},
 		"long replay before a checkpoint": {ErrCorruptPage, func(root *rootPage, e editor) {
 			root.timeline = e.appendTimeline(f.ctx, root.timeline, append(longReplay, record{kind: recordCheckpoint, time: f.now, checkpoint: &root.live}), 0)
 		}},
@@ -148,6 +165,24 @@ func TestForgedRootsAreNoExtensionsOrInvalid(t *testing.T) {
 	require.NoError(t, err)
 	_, err = unvalidated.GetViewAt(f.ctx, f.now-1)
 	require.ErrorContains(t, err, "needs a replay of")
+}
+
+// A switch-over drops the standby and gives its root to a writer, which must not take the live state for the origin.
+func TestMergeKeepsTheHistoryUnderAForgedLiveState(t *testing.T) {
+	t.Parallel()
+	const blockCount = 12
+	f := newFixture(t, smallGeometry, noCache)
+	f.publishChange(Change{SizeBytes: blockCount * block.Size, Entries: f.makeSequentialWrites(blockCount)})
+	base, first := f.index.GetRoot(), f.now-blockCount+1
+	instants, expected := clock.Interval{Earliest: first, Latest: f.now}, f.readImage(f.getViewAt(first), blockCount)
+	f.publishChange(Change{Entries: f.makeSequentialWrites(1)})
+	forged := f.forgeRoot(func(root *rootPage, _ editor) { root.tailCount = root.replayCount })
+	require.NoError(t, errors.Join(f.validateSince(base, forged), f.store.CheckExtension(f.ctx, f.blocks, base, forged, instants)))
+
+	f.index = f.openIndex(forged)
+	require.True(t, f.index.NeedsMerge())
+	f.finishMerges()
+	require.Equal(t, expected, f.readImage(f.getViewAt(first), blockCount))
 }
 
 func TestFollowingARootReadsFewPagesBetweenTrims(t *testing.T) {

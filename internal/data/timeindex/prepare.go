@@ -140,6 +140,8 @@ func (d *draft) applyChange(ctx context.Context, previous *indexState, change Ch
 // It must be the last edit: GC may have deleted the output, so reading it could fail or wait.
 func (d *draft) adoptMerge(ctx context.Context, merge *mergeResult) (err error) {
 	top := d.view.levels[0]
+	// The levels are compared because a root from another cluster can have any live state before its first record.
+	isSharedWithOrigin := d.root.getTailStart() == 0 && d.root.origin.levels == d.view.levels
 	d.view.levels, d.root.cursors = merge.levels, merge.cursors
 	d.levelsVersion++
 	if !defect.IsEnabled(defect.IgnoreMergeGeneration) {
@@ -148,8 +150,8 @@ func (d *draft) adoptMerge(ctx context.Context, merge *mergeResult) (err error) 
 	if top != merge.initialTop {
 		d.view.levels[0], err = d.editRun(ctx, top, merge.movedFromTop, modeSubtract)
 	}
-	if d.root.getTailStart() == 0 {
-		d.root.origin.levels, d.root.origin.ranges = d.view.levels, d.view.ranges // Both are the same state, so the origin need not retain the old pages.
+	if isSharedWithOrigin {
+		d.root.origin.levels = d.view.levels // The origin need not retain the old pages.
 	}
 	return err
 }

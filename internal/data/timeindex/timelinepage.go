@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
@@ -125,6 +126,10 @@ func parseTimelinePage(content []byte) (timelineNode, error) {
 	node := d.readTimelineNode()
 	if (len(node.children) == 0) == (len(node.records) == 0) {
 		d.failf("timeline page has %d children and %d records", len(node.children), len(node.records))
+	}
+	// Otherwise the height would not bound the depth of a traversal.
+	if slices.ContainsFunc(node.children, func(child timelineRef) bool { return child.height != node.children[0].height }) {
+		d.failf("timeline page has children of height %d and of another height", node.children[0].height)
 	}
 	return node, d.finish()
 }

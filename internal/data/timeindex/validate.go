@@ -54,11 +54,26 @@ func (r pageReader) validateRoot(ctx context.Context, root *rootPage) error {
 		if len(node.children) > 0 && len(node.records) > 0 && node.records[0].time < node.children[len(node.children)-1].lastTime {
 			return fmt.Errorf("%w: the records of a root page start at %s, before the end of its subtrees", ErrCorruptPage, node.records[0].time)
 		}
+		if err := r.validateHeights(node.children); err != nil {
+			return err
+		}
 	}
 	if total := root.timeline.summarize().recordCount; root.tailCount > total {
 		return fmt.Errorf("%w: a root has a tail of %d records, and %d records in all", ErrCorruptPage, root.tailCount, total)
 	}
 	return cmp.Or(r.checkReplayLength(root.tailCount), r.validateReplay(ctx, root, root.earliestTime), r.validateReplay(ctx, root, math.MaxInt64))
+}
+
+// validateHeights accepts the children of a root page if appendSubtrees will give parents only to subtrees of one height.
+func (r pageReader) validateHeights(children []timelineRef) error {
+	fanout := r.store.geometry.timelineFanout
+	for index := 1; index < len(children); index++ {
+		height := children[index].height
+		if height > children[index-1].height || index+1 >= fanout && height == children[index+1-fanout].height {
+			return fmt.Errorf("%w: subtree %d of a root page has height %d, expected falling heights and fewer than %d subtrees of each", ErrCorruptPage, index, height, fanout)
+		}
+	}
+	return nil
 }
 
 // validateReplay bounds the memory that a reader of instant needs.
