@@ -93,6 +93,20 @@ The audit log had the right instant. There, 12 runs alone passed, as did 288 vie
 An error of 0.3 ms between the test's clock and the node's suffices, and the guarantees allow for that. It is the only guess left, and no finding.
 The test now logs the history and the view of each instant when it fails, which separates a stamp from a restore and a read.
 
+A second model then forced each clock fault just before the three writes, three times each, on six processes:
+
+| Fault | State at the instant after the second write |
+| --- | --- |
+| All wall clocks step forward by 3 or 90 ms; the writer's monotonic clock loses 3 ms, as on a core that lags | **The third write, as in the failure** |
+| All wall clocks step back by 3 ms; the writer's monotonic clock gains 3 ms | No write |
+| The first row's faults, by 300 ms | Right |
+| Only the writer's wall clock, or those of two voters, step by 3 ms | Right |
+| The writer's process stops for 300 ms, has just restarted, or is killed after the writes | Right |
+
+Reading excluded the other causes. A slew moves the wall clock and the monotonic one alike. The test uses no device, and so no page cache, and the block caches are keyed by hash.
+Each partial write has its own block and a time in nanoseconds, and a fence publishes the whole log before the restore, so no attach replays the third write.
+So a clock error below the 100 ms that members tolerate is the only known way to this symptom. That it occurred on that machine remains unproven.
+
 ## A declaration that waited for the quorum that waited for it
 
 The same code passed one full run, and failed two tests in the next (`a8534a23`). `TestSimulation/seed=6` found [a wrong answer](bugs/standby-followed-a-former-copy.md).

@@ -44,4 +44,7 @@ A model that wrote none of these changes read those to the tests of the stores, 
 | f9e07128 | The bounds of a backlog were no longer checked at 100 times the usual latency. | Restored, beside the congested node. |
 | eedb1921 | The share of a late flow was checked for repair instead of bulk writes. | Both again, except bulk writes beside those of peers, which their senders' windows now limit. |
 | 49432ad9 | The block store's model, power loss and concurrency tests call a helper that rewrites all garbage, so none reached an erasure. | All three now erase too. |
-| 3ff2ba6a | Another volume fills half of the pool before the rewrites beside a steady volume. | Kept. The old workload passed 3 of 3 runs on two loaded cores, and with rewrites limited to 6 MiB/s. Of three runs that shared one core, one timed out, and in one the pool filled up 16 s after the rewrites were refused. That order is right, so the old test depended on the machine's speed. |
+| 3ff2ba6a | Another volume fills half of the pool before the rewrites beside a steady volume. | Restored: the old workload passed 8 of 8 runs on two cores, and 8 of 8 with four runs sharing them, where the rewrites took up to 23 s. Earlier it passed 3 of 3 runs on two loaded cores, and with rewrites limited to 6 MiB/s. Of three runs that shared one core, one timed out, and in one the pool filled up 16 s after the rewrites were refused. Rewrites that last about 30 s from a volume's creation become its usual rate, and are refused only when a 32nd of the pool is left, which the steady volume then fills. |
+| 72d172fe | A refusal may name the destination only after a wait. | As strict for safety: every request must still be refused, and now with `NotFound`. |
+| 20dabd51 | The simulation accepts refusals for 4 s after most voters resume. | As the guarantees state. The whole refused range must lie in those 4 s. |
+| a5a82ea4 | A lost disk or a new node no longer has to cause a walk of all roots. | That is the intended change. Its replacement requires every block on its owners, and a new test that an old lost block is found. |

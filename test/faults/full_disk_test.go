@@ -252,12 +252,7 @@ func TestRefusalLeavesNoGapAndEndsOnTheSameConnection(t *testing.T) {
 func TestSteadyVolumeKeepsWritingWhileAnotherNodeRefusesRewrites(t *testing.T) {
 	t.Parallel()
 	const writeLength = 16 << 10
-	group := createVolumeGroup(t, selectSize(smallDiskBytes, 1000<<20), 3)
-	// Rewrites that last 30 s become the usual rate. Beside commits they are paced, so another volume takes half of the pool first.
-	for offset := block.Offset(0); offset < 208<<20; offset += 4 << 20 {
-		require.NoError(t, group.connections[2].Write(harness.NewContext(t), offset, harness.GenerateBytes(4<<20)))
-	}
-	group.connections = group.connections[:2]
+	group := createVolumeGroup(t, selectSize(smallDiskBytes, 1000<<20), 2)
 	ticker := time.NewTicker(selectSize(64*time.Millisecond, 16*time.Millisecond))
 	var acknowledged []byte
 	var isStopped atomic.Bool
