@@ -131,7 +131,8 @@ func (c *coordinator) planAutomaticCycle(ctx context.Context) (*cycle, error) {
 	if isDue, err := c.isCycleDue(ctx); !isDue {
 		return nil, err
 	}
-	return &cycle{config: c.config, floorDelay: c.getFloorDelay(), isUrgent: c.schedule.isUrgent}, nil
+	floorDelay := min(c.config.Interval/2, maxAutomaticFloorDelay)
+	return &cycle{config: c.config, floorDelay: floorDelay, isUrgent: c.schedule.isUrgent, updateUrgency: c.updateUrgency}, nil
 }
 
 // hasOtherCoordinator reports whether another node that can own work answers that it runs a cycle. A new cycle

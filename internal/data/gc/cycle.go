@@ -16,7 +16,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/blockstore"
@@ -34,8 +33,9 @@ type cycle struct {
 	config           *Config
 	floorDelay       time.Duration
 	isFullCompaction bool
-	// isUrgent means that the pool is about to fill.
-	isUrgent bool
+	// isUrgent means that the pool is about to fill. updateUrgency, unless it is nil, checks that again.
+	isUrgent      bool
+	updateUrgency func() bool
 	// request is empty in an automatic cycle.
 	request RequestID
 	// resumedSteps replaces the steps of the first pass, unless it is nil.
@@ -137,7 +137,7 @@ func (c *cycle) raiseGeneration(ctx context.Context) error {
 }
 
 func (c *cycle) raiseFloor(ctx context.Context) error {
-	if err := retry.Sleep(ctx, c.floorDelay); err != nil || defect.IsEnabled(defect.SkipFloorRaise) {
+	if err := c.waitForFloorDelay(ctx); err != nil || defect.IsEnabled(defect.SkipFloorRaise) {
 		return err
 	}
 	_, err := c.config.Catalog.RaiseFloor(ctx, c.report.Generation)

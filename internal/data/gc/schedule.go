@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/space"
 )
@@ -49,6 +50,8 @@ type schedule struct {
 	bytesPerSecond float64
 	// isFillingFast and isUrgent are the results of the last check.
 	isFillingFast, isUrgent bool
+	// horizon is the time until the pool is full below which a cycle is urgent.
+	horizon time.Duration
 	// crashWaitTime is the first of the consecutive checks that have found unchecked crashes, or zero.
 	crashWaitTime time.Time
 	// nextRootsTime limits how often the roots are listed.
@@ -90,11 +93,25 @@ func (c *coordinator) getCheckInterval() time.Duration {
 	return min(c.config.Interval/checksPerInterval, maxCheckInterval)
 }
 
-func (c *coordinator) getFloorDelay() time.Duration {
-	if c.schedule.isUrgent {
-		return min(c.config.Interval/2, urgentFloorDelay)
+// updateUrgency samples the fill level, and returns schedule.isUrgent.
+func (c *coordinator) updateUrgency() bool {
+	s := &c.schedule
+	fillSeconds := s.projectFillSeconds(c.config.GetLevel(), time.Now())
+	s.isFillingFast, s.isUrgent = fillSeconds < c.config.Interval.Seconds(), fillSeconds < s.horizon.Seconds()
+	return s.isUrgent
+}
+
+// waitForFloorDelay ends early once the pool is about to fill, which the first samples of a load do not show.
+func (c *cycle) waitForFloorDelay(ctx context.Context) error {
+	for remaining := c.floorDelay; remaining > 0; remaining -= urgentFloorDelay {
+		if err := retry.Sleep(ctx, min(remaining, urgentFloorDelay)); err != nil {
+			return err
+		}
+		if c.isUrgent = c.isUrgent || c.updateUrgency != nil && c.updateUrgency(); c.isUrgent {
+			break
+		}
 	}
-	return min(c.config.Interval/2, maxAutomaticFloorDelay)
+	return nil
 }
 
 func (c *coordinator) awaitsCrashCheck(now time.Time) bool {
@@ -117,9 +134,8 @@ func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
 	now, level := time.Now(), c.config.GetLevel()
 	elapsed, interval := now.Sub(last.EndTime.Time()).Abs(), max(c.config.Interval, idleRatio*last.Duration)
 	// The next cycle has the writes since the last one to walk and sweep, so it may take as long as they took.
-	horizon := max(urgencyFactor*(last.Duration+maxCheckInterval), min(elapsed, interval))
-	fillSeconds := c.schedule.projectFillSeconds(level, now)
-	c.schedule.isFillingFast, c.schedule.isUrgent = fillSeconds < c.config.Interval.Seconds(), fillSeconds < horizon.Seconds()
+	c.schedule.horizon = max(urgencyFactor*(last.Duration+maxCheckInterval), min(elapsed, interval))
+	c.updateUrgency()
 	isNearlyFull := c.config.Store.GetUsage().NearlyFull // Placement fills all nodes evenly.
 	if isNearlyFull {
 		interval /= checksPerInterval

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/space"
 )
 
@@ -48,6 +49,26 @@ func TestCycleStartsLongBeforeFastWritesFillThePool(t *testing.T) {
 		}
 		require.Greater(t, f.storedBytes.Load(), int64(300e9))
 	})
+}
+
+func TestFastWritesEndTheFloorDelay(t *testing.T) {
+	for addedBytes, expectedDelay := range map[int64]time.Duration{0: maxAutomaticFloorDelay, 10e9: urgentFloorDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScheduleFixture(t, time.Second)
+			for !f.hasCycleStarted() {
+				time.Sleep(time.Second)
+			}
+			start := time.Now()
+			for state := (catalog.GCState{}); state.Floor == 0; {
+				f.storedBytes.Add(addedBytes)
+				time.Sleep(time.Second)
+				var err error
+				state, err = f.Catalog.GetGCState(t.Context())
+				require.NoError(t, err)
+			}
+			require.InDelta(t, expectedDelay.Seconds(), time.Since(start).Seconds(), 1)
+		})
+	}
 }
 
 func TestCostlyCycleWaitsForGarbage(t *testing.T) {
