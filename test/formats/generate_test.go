@@ -54,7 +54,13 @@ func TestGenerateFixture(t *testing.T) {
 	f.main.Run(t, "cluster", "scrub")
 	f.main.Run(t, "cluster", "gc") // Its compaction writes the hash index.
 
-	m.interruptMove(t, f)
+	f.source.writeConfiguration(t)
+	killSource := f.source.startNodes(t)
+	f.pairClusters(t, "1Mbit")
+	m.createStandbys(t, f)
+	m.interruptMove(t, f, killSource)
+	f.main.Run(t, "schedule", "set", "daily", "--selector", "team=none", "--every", "1d", "--keep-count", "7")
+	f.main.Run(t, "cluster", "lock", "--unlock-delay", "7d")
 	m.recordOutputs(t, f.main)
 	publishedCount := data.readMetric(t, "varve_volume_published_entries_total")
 	data.writeEachRecordKind(t, 1<<20)
@@ -126,11 +132,29 @@ func deleteSnapshotAndRevokeDriver(t *testing.T, cluster *storedCluster, volumeN
 	cluster.Run(t, "credential", "revoke", credential.Serial)
 }
 
+// createStandbys leaves a standby that follows, and one that is promoted.
+func (m *manifest) createStandbys(t *testing.T, f *fixture) {
+	createProtectedVolume := func(name string) *volumeWriter {
+		w := m.createVolume(t, f.source, name, 1<<20)
+		w.writeRange(t, 0, 8*block.Size)
+		w.zeroRange(t, block.Size, 2*block.Size)
+		f.source.Run(t, "standby", "create", name, "--to", f.main.name, "--wait")
+		return w
+	}
+	following := createProtectedVolume("following")
+	m.StandbyStates = map[string][]volumeState{following.name: m.States[following.name]}
+	delete(m.States, following.name)
+
+	promoted := createProtectedVolume("promoted")
+	f.main.Run(t, "standby", "promote", promoted.name, "--accept-loss")
+	promoted.cluster = f.main
+	promoted.attachVolume(t)
+	promoted.writeRange(t, 0, block.Size)
+	f.main.Run(t, "volume", "detach", promoted.name)
+}
+
 // interruptMove leaves a completed move, and a hydrating one whose volume has a patch. It crashes the source.
-func (m *manifest) interruptMove(t *testing.T, f *fixture) {
-	f.source.writeConfiguration(t)
-	killSource := f.source.startNodes(t)
-	f.pairClusters(t, "1Mbit")
+func (m *manifest) interruptMove(t *testing.T, f *fixture, killSource func()) {
 	f.main.CreateVolume(t, "departed", block.Size)
 	f.main.Run(t, "volume", "move", "departed", "--to", f.source.name, "--wait")
 
@@ -156,9 +180,9 @@ func (m *manifest) interruptMove(t *testing.T, f *fixture) {
 }
 
 func (m *manifest) recordOutputs(t *testing.T, cluster *storedCluster) {
-	changingFields := []string{"epoch", "log_nodes", "nbd_uri", "bytes_per_second", "completed_fraction", "phase", "problem", "pulled_bytes", "remaining_time", "warm"}
+	changingFields := []string{"epoch", "log_nodes", "nbd_uri", "next_time", "bytes_per_second", "completed_fraction", "phase", "problem", "pulled_bytes", "remaining_time", "warm"}
 	// An identical view is reused, so its ID shows that the record was read.
-	commandLines := []string{"volume attach data --at published --node node-2", "volume list --all", "snapshot list --all", "volume moves --all", "cluster peers", "credential list-revoked"}
+	commandLines := []string{"volume attach data --at published --node node-2", "volume list --all", "snapshot list --all", "volume moves --all", "cluster peers", "credential list-revoked", "schedule list"}
 	for _, commandLine := range append(commandLines, "cluster audit --limit 10 --before "+harness.FormatTime(time.Now())) {
 		m.Outputs[commandLine] = cluster.readOutput(t, commandLine)
 		deleteFields(m.Outputs[commandLine], changingFields)

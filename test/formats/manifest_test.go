@@ -16,6 +16,8 @@ type manifest struct {
 	States map[string][]volumeState `json:"states"`
 	// BackupStates are the contents in the catalog backup, by volume.
 	BackupStates map[string]volumeState `json:"backup_states"`
+	// StandbyStates are the states of the source's volumes that have a standby in the main cluster.
+	StandbyStates map[string][]volumeState `json:"standby_states"`
 	// Outputs are the JSON results of command lines that change nothing, without the fields that a restart changes.
 	Outputs map[string]any `json:"outputs"`
 	// Fields is the result of listStoredFields.

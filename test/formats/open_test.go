@@ -81,6 +81,13 @@ func TestStoredClusterRestoresToKnownInstants(t *testing.T) {
 			deleteFields(output, []string{"live_bytes", "history_bytes", "written_bytes_per_second"})
 			requireJSONSubset(t, output, f.main.readOutput(t, commandLine), commandLine)
 		}
+		for name, states := range expected.StandbyStates {
+			for index, state := range states {
+				cloneName := fmt.Sprintf("%s-%d", name, index)
+				f.main.Run(t, "standby", "clone", name, cloneName, "--at", state.Instant)
+				f.main.requireState(t, cloneName, state)
+			}
+		}
 		f.source.startNodes(t)
 		f.pairClusters(t, "1Gbit") // That also renews the peer credentials.
 		for name, states := range expected.States {
