@@ -55,6 +55,7 @@ func newDatabaseCommand(ctx context.Context, directory workDirectory, arguments 
 	}
 	command := exec.CommandContext(ctx, program, arguments[1:]...)
 	command.Dir = string(directory)
+	command.Env = append(os.Environ(), "TMPDIR=/tmp") // serverUserID may have no access to the TMPDIR of root.
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: serverUserID, Gid: serverUserID}, Setpgid: true}
 	return command
 }
