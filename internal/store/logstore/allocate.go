@@ -109,10 +109,11 @@ func (a *allocator) selectStep() (step func() error, delay time.Duration) {
 	if files := a.claimFilesLocked(fileFree, 1, func(file *logFile) bool { return !isFilled(file) }); len(files) > 0 {
 		return func() error { return a.fillFile(files[0]) }, 0
 	}
+	// Filler would double the bytes on a disk that is already behind, so only the commits of a node without congestion get it. See journal/capped-disks.md.
+	needsWrittenFile := counts.written == 0 && !a.config.Scheduler.IsCongested()
 	switch {
-	case counts.getTotal() < minSpareFiles || counts.written == 0 || excessBytes < 0:
+	case counts.getTotal() < minSpareFiles || needsWrittenFile || excessBytes < 0:
 		size := max(1, min(a.fileBytes/4, a.targetBytes/minFilesPerTarget, a.config.MaxFileSize)/MinFileSize) * MinFileSize
-		// Filler would double the bytes on a disk that is already behind, so only commits get it. See journal/log-files.md.
 		isUnwritten := a.minFileBytes > 0 && a.fileBytes >= a.minFileBytes && counts.getTotal() < minSpareFiles
 		fileBytes := a.fileBytes
 		return func() error { return a.addFile(fileBytes, size, isUnwritten) }, 0

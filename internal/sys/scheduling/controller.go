@@ -1,6 +1,9 @@
 package scheduling
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Stage is a point at which the latency of commits is measured. Each has its own reference.
 type Stage uint8
@@ -27,13 +30,10 @@ const (
 	// rateTimeConstant is the time in which the shared rate grows e-fold while it makes no commit slow.
 	rateTimeConstant = 3 * time.Second
 
-	// A node is congested while it has exceeded budgetCongestion by minDebtSeconds. It repays
-	// maxDebtSeconds within 25 s, or within maxDeferredRequestCount requests, whose writes fit in memory.
+	// A node is congested from exceeding budgetCongestion by minDebtSeconds until it has repaid all of that. It repays
+	// maxDebtSeconds within 30 s, or within maxDeferredRequestCount requests, whose writes fit in memory.
 	minDebtSeconds, maxDebtSeconds = 0.02, 0.12
 	maxDeferredRequestCount        = 70_000
-
-	// deferralEffectDelay is the time in which the puts that precede a congestion complete.
-	deferralEffectDelay = 3 * time.Second
 
 	// heavyLoadLifetime is how long a Scheduler.NoteHeavyLoad counts. With fewer than minSpareCoreCount cores, the
 	// CPU time of destage costs a burst more than the growth of the log does. See journal/log-turnover.md.
@@ -54,9 +54,9 @@ type controller struct {
 	stages        [stageCount]stageLatency
 	// debtSeconds is the slow time of each stage beyond budgetCongestion.
 	debtSeconds [stageCount]float64
-	// lastDebtFreeTime is the last feedback without hasSlowCommits.
-	lastDebtFreeTime time.Time
-	burst            burstDetector
+	// hasSlowCommits lasts from a debt of minDebtSeconds until there is none. See journal/capped-disks.md.
+	hasSlowCommits bool
+	burst          burstDetector
 
 	lastRequestTime, lastCommitTime, lastBulkGrantTime, lastMaintenanceGrantTime, lastFeedbackTime time.Time
 	// These are the last use of either rate, the last that the reference excludes, and the last wait.
@@ -79,7 +79,7 @@ func (c *controller) noteRequests(now time.Time, count int) {
 
 func (c *controller) observeLatency(now time.Time, stage Stage, latency time.Duration) {
 	if now.Sub(c.lastCommitTime) >= loadEndTimeout {
-		c.burst, c.debtSeconds = burstDetector{}, [stageCount]float64{}
+		c.burst, c.debtSeconds, c.hasSlowCommits = burstDetector{}, [stageCount]float64{}, false
 	}
 	// The selection depends only on the start, or slow commits would be missing from the reference.
 	start := now.Add(-latency)
@@ -110,12 +110,8 @@ func (c *controller) isIdle(now time.Time) bool { return now.Sub(c.lastRequestTi
 
 func (c *controller) hasCommits(now time.Time) bool { return now.Sub(c.lastCommitTime) < idleTimeout }
 
-func (c *controller) hasSlowCommits() bool {
-	return max(c.debtSeconds[StageWriter], c.debtSeconds[StageLogMember]) > minDebtSeconds
-}
-
 func (c *controller) isCongested(now time.Time) bool {
-	return c.hasCommits(now) && (c.burst.isActive() || c.hasSlowCommits())
+	return c.hasCommits(now) && (c.burst.isActive() || c.hasSlowCommits)
 }
 
 // defersDestage is isCongested, except under a load that the log could absorb only by growing quickly.
@@ -185,9 +181,6 @@ func (c *controller) applyFeedback(now time.Time) {
 	}
 	isInUse := now.Sub(c.lastUseTime) < idleTimeout
 	repaidSeconds := elapsed.Seconds() * max(budgetPolicies[budgetCongestion].slowShare, maxDebtSeconds*c.burst.usualRate.value/maxDeferredRequestCount)
-	if !c.hasSlowCommits() {
-		c.lastDebtFreeTime = now
-	}
 	for index := range c.stages {
 		stage := &c.stages[index]
 		if c.burst.isLoadStarting() { // The latency of an earlier load says little about this one.
@@ -200,24 +193,19 @@ func (c *controller) applyFeedback(now time.Time) {
 		if kind == budgetBulk && !c.burst.isActive() {
 			stage.adjustRate(budgetCongestion, elapsed, maxWindowRate)
 		}
-		c.debtSeconds[index] = min(max(c.debtSeconds[index]+c.computeAddedDebt(now, elapsed, stage)-repaidSeconds, 0), maxDebtSeconds)
+		c.debtSeconds[index] = min(max(c.debtSeconds[index]+c.computeAddedDebt(elapsed, stage)-repaidSeconds, 0), maxDebtSeconds)
 		for kind := range stage.budgets {
 			stage.budgets[kind].addedSeconds = 0
 		}
 	}
+	debtSeconds := slices.Max(c.debtSeconds[:])
+	c.hasSlowCommits = debtSeconds > minDebtSeconds || c.hasSlowCommits && debtSeconds > 0
 }
 
-func (c *controller) computeAddedDebt(now time.Time, elapsed time.Duration, stage *stageLatency) (seconds float64) {
-	budget := &stage.budgets[budgetCongestion]
-	switch {
-	case c.burst.isActive() || c.burst.isLoadStarting(): // The change of the load explains the latency.
+func (c *controller) computeAddedDebt(elapsed time.Duration, stage *stageLatency) (seconds float64) {
+	if c.burst.isActive() || c.burst.isLoadStarting() { // The change of the load explains the latency.
 		return 0
-	case now.Sub(c.lastDebtFreeTime) > deferralEffectDelay && now.Sub(c.lastGrantTime) > deferralEffectDelay/2:
-		// Commits that stay slow show that the deferral does not help. The growth of the log may even cause them.
-		if budget.addedSeconds > 0 {
-			budget.noiseShare = max(budget.noiseShare, min(budget.averageNoiseShare, budget.addedSeconds/elapsed.Seconds()))
-		}
-		return -max(budget.addedSeconds, budget.noiseShare*elapsed.Seconds())
 	}
+	budget := &stage.budgets[budgetCongestion]
 	return budget.addedSeconds - budget.noiseShare*elapsed.Seconds() // The noise varies, so the work must double it.
 }

@@ -215,12 +215,11 @@ func TestLatencyOfOtherCauseBecomesTheReference(t *testing.T) {
 }
 
 func TestBacklogStaysWithinItsBoundsAtAnyLatency(t *testing.T) {
-	// The deferral ends on a node whose commits are slow for another reason, so that backlog does not stay at its target.
-	checkBacklogBounds(t, 0, func(n *modelNode) { n.roundTrip *= 100 })
-	checkBacklogBounds(t, 6, func(n *modelNode) { n.commitsPerStep, n.diskBytesPerSecond = 30, 200<<20 })
+	checkBacklogBounds(t, func(n *modelNode) { n.roundTrip *= 100 })
+	checkBacklogBounds(t, func(n *modelNode) { n.commitsPerStep, n.diskBytesPerSecond = 30, 200<<20 })
 }
 
-func checkBacklogBounds(t *testing.T, expectedSeconds float64, slowCommits func(*modelNode)) {
+func checkBacklogBounds(t *testing.T, slowCommits func(*modelNode)) {
 	const arrivalRate, interval = 10 << 20, 100 * time.Millisecond
 	for _, backlog := range []Backlog{{MaxAge: 8 * time.Second}, {MaxBytes: 8 * arrivalRate}} {
 		runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
@@ -232,9 +231,33 @@ func checkBacklogBounds(t *testing.T, expectedSeconds float64, slowCommits func(
 				n.flow.SetBacklog(backlog)
 				require.Less(t, backlog.Bytes, int64(8*arrivalRate))
 			}
-			require.InDelta(t, expectedSeconds, float64(backlog.Bytes)/arrivalRate, 0.3)
+			require.InDelta(t, 6, float64(backlog.Bytes)/arrivalRate, 0.3)
 		})
 	}
+}
+
+// The log alone sometimes reaches the cap. Those stalls are no reason to add destage.
+func TestStallsOfTheLogDoNotEndTheDeferral(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		n.capBytes = 2 << 20
+		n.runSteps(time.Second)
+		for stallIndex := range 5 {
+			n.cappedBytes += 1.4 * n.capBytes
+			require.Zero(t, n.runSteps(4*time.Second).mibPerSecond, "after stall %d", stallIndex)
+		}
+	})
+}
+
+// A node that resumed as soon as it was below minDebtSeconds would cause the next stall at once.
+func TestShortStallDefersDestageUntilItIsRepaid(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		for !n.scheduler.IsCongested() {
+			n.scheduler.ObserveLatency(StageWriter, time.Second)
+			n.runSteps(controlInterval)
+		}
+		require.Zero(t, n.runSteps(3*time.Second).mibPerSecond)
+		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 10.0)
+	})
 }
 
 func TestDeferralEndsIfCommitsStaySlow(t *testing.T) {
@@ -242,7 +265,7 @@ func TestDeferralEndsIfCommitsStaySlow(t *testing.T) {
 		n.noiseShare, n.noiseDelay = 0.1, 200*time.Millisecond
 		n.runSteps(time.Second)
 		require.True(t, n.scheduler.IsCongested())
-		n.runSteps(2 * deferralEffectDelay)
+		n.runSteps(2 * referenceRiseTime)
 		require.Greater(t, n.runSteps(5*time.Second).mibPerSecond, 10.0)
 	})
 }

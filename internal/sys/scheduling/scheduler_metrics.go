@@ -27,7 +27,7 @@ func (s *Scheduler) registerMetrics(registerer prometheus.Registerer) {
 	}
 	for cause, applies := range map[string]func(*controller, time.Time) bool{
 		"burst":   func(c *controller, _ time.Time) bool { return c.burst.isActive() },
-		"latency": func(c *controller, _ time.Time) bool { return c.hasSlowCommits() },
+		"latency": func(c *controller, _ time.Time) bool { return c.hasSlowCommits },
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "varve_scheduler_congested", Help: "1 while this cause defers destage.", ConstLabels: prometheus.Labels{"cause": cause},

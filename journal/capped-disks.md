@@ -1,0 +1,27 @@
+# Disks that suddenly become slower than the load
+
+## Problem
+
+`benchmarks/peak --rows capped` limits each disk to 20 MiB/s at 2.5x. The busiest node then needs 16 MiB/s for its log and 10 for the pool, so it keeps up only while destage is deferred.
+Commit p99 was 6 to 36 ms with `947b04c`, and 103 to 725 ms after [the latency budget](latency-budget.md). The guess was that only the release's pause of 30 s was missing.
+
+## Causes
+
+Each second of the cap was traced: each node's congestion, the granted bytes by class and by source (floor, shared rate, peer, expedited), and the bytes of the log, the pool and the process. Floors and expedited work were negligible.
+
+1. **A slow commit ended the deferral.** From 3 s into a deferral, each slow commit was subtracted from the debt, as proof that deferring did not help. A log near the cap stalls by itself now and then, so destage resumed,
+   at no less than 16 MiB/s from each node. The reference then learned the resulting queue. [The rule for heavy loads](log-turnover.md) covers the case that this one was made for, so it is deleted.
+2. **A growing log wrote filler.** With no destage at all, p99 still was 100 to 500 ms. The lane of the commits always got written files, and one of 8 MiB takes 400 ms of the cap. A congested node now adds only unwritten files.
+3. **The least debt deferred nothing.** Congestion began and ended at 20 ms of debt, so a node just above that resumed within seconds, and caused the second stall. It now ends at zero.
+
+Commit p99 in ms, one run per figure:
+
+| Fixes | Cap of 25 s, five shared cores | Cap of 12.5 s, quiet machine |
+| --- | --- | --- |
+| None | 4,948; 5,439 | 103 to 725, earlier |
+| 1 | 3,326 | |
+| 1 and 2 | 43 | 20; 23 |
+| All | | 5.1 |
+| `947b04c` | 10 | 5.8 to 36, earlier |
+
+The price of the first: commits that are slow for an unrelated reason defer destage until the reference has learned them, which takes 27 s in the model instead of 3. The floors still bound the tails.
