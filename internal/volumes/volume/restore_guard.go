@@ -17,7 +17,7 @@ type planGuard struct {
 	plans  *RestorePlans
 	planID string
 	// record is zero if the plan had ended when the request arrived.
-	record catalog.Record[RestorePlan]
+	record catalog.Record[planHeader]
 }
 
 func (s *RestorePlans) newPlanGuard(ctx context.Context, planID string) (guard *planGuard, err error) {
@@ -41,7 +41,10 @@ func (g *planGuard) checkPending(tx *catalog.Transaction, volume catalog.Volume,
 	if g.planID == "" {
 		return nil
 	}
-	current, _, err := g.plans.records.Read(tx, g.record.Key)
+	if err := g.plans.headers.AssumeRecord(g.record)(tx); err != nil {
+		return err
+	}
+	current, _, err := g.plans.headers.Read(tx, g.record.Key)
 	switch {
 	case err != nil:
 		return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/coalesce"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/labels"
 	"github.com/varve-storage/varve/internal/base/units"
@@ -161,13 +162,25 @@ type RestorePlans struct {
 	config   *Config
 	registry *Registry
 	records  *catalog.Collection[RestorePlan]
-	markers  *catalog.Collection[string]
+	// headers decodes records without their names, which would make the restore of a group quadratic.
+	headers *catalog.Collection[planHeader]
+	markers *catalog.Collection[string]
+	// headerReader and planReader are shared by the requests for the volumes of a group.
+	headerReader coalesce.Reader[[]catalog.Record[planHeader]]
+	planReader   coalesce.Reader[[]catalog.Record[RestorePlan]]
+}
+
+// planHeader has the fields of a RestorePlan that its requests check.
+type planHeader struct {
+	ID string
+	To clock.Timestamp
 }
 
 func newRestorePlans(config *Config, registry *Registry) *RestorePlans {
 	return &RestorePlans{
 		config: config, registry: registry,
 		records: catalog.NewCollection[RestorePlan](config.Catalog, "restore-plan"),
+		headers: catalog.NewCollection[planHeader](config.Catalog, "restore-plan"),
 		markers: catalog.NewCollection[string](config.Catalog, "restore-marker"),
 	}
 }
@@ -286,7 +299,7 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 		case plan.isResumedBy(request, volumes, now):
 			return record.Key, plan.checkUnambiguous(request, volumes, now)
 		case plan.isObsolete(volumes, now) && (blocksNewPlan(plan) || !plan.hasRestoredVolume(volumes)):
-			if err := s.deleteRestorePlan(ctx, record, 0); err != nil {
+			if err := s.deleteRestorePlan(ctx, record.Key, plan.ID, 0); err != nil {
 				return "", err
 			}
 			if plan.Role == request.Role {
@@ -300,9 +313,9 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 	return request.getKey(), request.checkMayBegin()
 }
 
-// ListRestorePlans returns the plans that have not ended.
+// ListRestorePlans returns the plans that have not ended. Their Names are read-only.
 func (s *RestorePlans) ListRestorePlans(ctx context.Context) (plans []RestorePlan, err error) {
-	records, err := s.records.List(ctx, "")
+	records, err := s.planReader.Read(ctx, func(ctx context.Context) ([]catalog.Record[RestorePlan], error) { return s.records.List(ctx, "") })
 	for _, record := range records {
 		record.Value.Revision = record.Revision
 		plans = append(plans, record.Value)
@@ -329,28 +342,28 @@ func (s *RestorePlans) EndRestorePlan(ctx context.Context, planID string, revisi
 	if err != nil || record.Key == "" {
 		return err
 	}
-	return s.deleteRestorePlan(ctx, record, revision)
+	return s.deleteRestorePlan(ctx, record.Key, planID, revision)
 }
 
 // findRestorePlan returns the zero record if no plan has planID.
-func (s *RestorePlans) findRestorePlan(ctx context.Context, planID string) (catalog.Record[RestorePlan], error) {
-	records, err := s.records.List(ctx, "")
+func (s *RestorePlans) findRestorePlan(ctx context.Context, planID string) (catalog.Record[planHeader], error) {
+	records, err := s.headerReader.Read(ctx, func(ctx context.Context) ([]catalog.Record[planHeader], error) { return s.headers.List(ctx, "") })
 	for _, record := range records {
 		if record.Value.ID == planID {
 			return record, nil
 		}
 	}
-	return catalog.Record[RestorePlan]{}, err
+	return catalog.Record[planHeader]{}, err
 }
 
 // deleteRestorePlan keeps a later plan with the same key and, unless revision is zero, one with another revision.
-func (s *RestorePlans) deleteRestorePlan(ctx context.Context, record catalog.Record[RestorePlan], revision id.Revision) error {
+func (s *RestorePlans) deleteRestorePlan(ctx context.Context, key, planID string, revision id.Revision) error {
 	_, err := s.config.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
-		current, _, err := s.records.Read(tx, record.Key)
-		if err != nil || current.Value.ID != record.Value.ID || revision != 0 && current.Revision != revision {
+		current, _, err := s.headers.Read(tx, key)
+		if err != nil || current.Value.ID != planID || revision != 0 && current.Revision != revision {
 			return err
 		}
-		return s.records.Remove(tx, record.Key)
+		return s.records.Remove(tx, key)
 	})
 	return err
 }

@@ -13,10 +13,14 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 )
 
+const minProbeInterval = 100 * time.Millisecond
+
 // prober lets one caller probe an unreachable peer for all, so that the cost of an outage does not grow with the standbys.
 type prober struct {
 	isUnreachable atomic.Bool
 	probes        coalesce.Reader[struct{}]
+	// lastProbeTime is guarded by probes. Each caller that takes over from an expired one would otherwise start a new backoff.
+	lastProbeTime time.Time
 }
 
 // callPeer waits for an answer until timeout, and for a connection at most peerTimeout. After ErrPeerUnavailable, the outcome is unknown.
@@ -57,6 +61,10 @@ func (p *prober) waitUntilReachable(ctx context.Context, links *link.Link, peer 
 	}
 	_, err := p.probes.Read(ctx, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, retry.UntilSuccess(ctx, func() error {
+			if err := retry.Sleep(ctx, time.Until(p.lastProbeTime.Add(minProbeInterval))); err != nil {
+				return err
+			}
+			p.lastProbeTime = time.Now()
 			if _, err := link.Call[struct{}](ctx, links, link.Route{Peer: peer}, probeMethod, struct{}{}); errors.Is(err, transport.ErrUnreachable) || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}
