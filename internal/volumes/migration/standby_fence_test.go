@@ -66,6 +66,16 @@ func TestInterruptedPromotionIgnoresChangesOfTheSupersededVolume(t *testing.T) {
 	}
 }
 
+func TestEndOfARestoreKeepsTheGrantOfAPromotionInProgress(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		m.createStandby(a, b)
+		m.interruptPromotion(a, b)
+		require.NoError(m.t, a.Recovery.reconcileFeeds(m.ctx))
+		time.Sleep(time.Second)
+		m.waitForStandby(b)
+	})
+}
+
 func TestDelayedOfferOfAnAbortedSwitchOverLeavesTheStandbyUnchanged(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 		m.createStandby(a, b)

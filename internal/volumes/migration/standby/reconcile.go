@@ -19,12 +19,14 @@ type lineageHistory struct {
 	arrivalTime clock.Timestamp
 	// end is the promotion or the supersession, or the zero event.
 	end event
+	// isAtFence means that the superseded volume still has the epoch of its fence, and so serves heads.
+	isAtFence bool
 }
 
 // hasEndedGrant keeps the grant of a volume that was purged or lost, which shows where its data remains.
-// A promotion needs no grant of a superseded volume: the event confirms the fence, and a restored copy serves no head.
+// A promotion needs no grant to confirm an earlier fence.
 func (h lineageHistory) hasEndedGrant() bool {
-	return h.owner == 0 && (h.lastMove.Direction == registry.Outgoing || h.end.ID != 0)
+	return h.owner == 0 && !h.isAtFence && (h.lastMove.Direction == registry.Outgoing || h.end.ID != 0)
 }
 
 func (h lineageHistory) hasEndedStandby(standby feed) bool {
@@ -72,11 +74,12 @@ func (s *Service) ReconcileFeeds(ctx context.Context, moves []registry.Move) err
 }
 
 func (s *Service) collectHistories(ctx context.Context, moves []registry.Move) (map[id.Lineage]lineageHistory, error) {
+	// A volume that is superseded in between counts as the owner.
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
 	events, eventsErr := s.Records.events.ListAll(ctx, s.Handovers, false)
-	histories := map[id.Lineage]lineageHistory{}
+	histories, epochs := map[id.Lineage]lineageHistory{}, map[id.Volume]id.Epoch{}
 	for _, record := range volumes {
-		if !record.Root.IsZero() { // A purged volume remains for its snapshots.
+		if epochs[record.ID] = record.Epoch; !record.Root.IsZero() { // A purged volume remains for its snapshots.
 			histories[record.GetLineage()] = lineageHistory{owner: record.ID}
 		}
 	}
@@ -92,7 +95,7 @@ func (s *Service) collectHistories(ctx context.Context, moves []registry.Move) (
 	}
 	for _, stored := range events {
 		if history := histories[stored.Feed.Lineage]; stored.Kind == standbyPromoted || stored.Kind == volumeSuperseded {
-			history.end = stored
+			history.end, history.isAtFence = stored, stored.Kind == volumeSuperseded && epochs[stored.Feed.Volume] == stored.Epoch
 			histories[stored.Feed.Lineage] = history
 		}
 	}
