@@ -58,7 +58,7 @@ func TestInterruptedGroupRestoreEndsAtOneInstant(t *testing.T) {
 	const volumeCount, restoreLine = volumeConcurrency + 2, "volume restore -l team=shop --to " + presentAge
 	runner, last := startTestCluster(t), fmt.Sprint("data-", volumeCount-1)
 	for index := range volumeCount {
-		runner.requireSuccess(fmt.Sprintf("volume create data-%02d --size 1Mi --label team=shop", index))
+		runner.requireSuccess(fmt.Sprintf("volume create data-%03d --size 1Mi --label team=shop", index))
 	}
 	writeText := func(text string) {
 		require.NoError(t, runner.attachVolume(last).Write(t.Context(), 0, []byte(text)))
@@ -94,14 +94,14 @@ func TestInterruptedGroupRestoreEndsAtOneInstant(t *testing.T) {
 func TestRepeatedGroupRestoreKeepsLaterWrites(t *testing.T) {
 	runner := startTestCluster(t)
 	for index := range volumeConcurrency + 2 {
-		runner.requireSuccess(fmt.Sprintf("volume create data-%02d --size 1Mi --label team=shop", index))
+		runner.requireSuccess(fmt.Sprintf("volume create data-%03d --size 1Mi --label team=shop", index))
 	}
 	instant := runner.interruptCommand("volume restore -l team=shop --to "+presentAge, "Restoring")
 	restoredIndex := 0
-	for !strings.Contains(runner.requireSuccess(fmt.Sprintf("volume history data-%02d --json", restoredIndex)), `"restore"`) {
+	for !strings.Contains(runner.requireSuccess(fmt.Sprintf("volume history data-%03d --json", restoredIndex)), `"restore"`) {
 		restoredIndex++
 	}
-	attachment := runner.attachVolume(fmt.Sprintf("data-%02d", restoredIndex))
+	attachment := runner.attachVolume(fmt.Sprintf("data-%03d", restoredIndex))
 	require.NoError(t, attachment.Write(t.Context(), 0, []byte("new")))
 
 	volumes := runner.requireObject("volume restore -l team=shop --force --to " + instant)["volumes"].([]any)
@@ -117,14 +117,14 @@ func TestDryRunReportsTheUnfinishedRestore(t *testing.T) {
 	const restoreLine = "volume restore -l team=shop --to " + presentAge
 	runner := startTestCluster(t)
 	for index := range volumeConcurrency + 2 {
-		runner.requireSuccess(fmt.Sprintf("volume create data-%02d --size 1Mi --label team=shop", index))
+		runner.requireSuccess(fmt.Sprintf("volume create data-%03d --size 1Mi --label team=shop", index))
 	}
 	instant := runner.interruptCommand(restoreLine, "Restoring")
 	report := runner.requireObject(restoreLine + " --dry-run")
 	require.Equal(t, instant, report["restored_to"])
 	require.Contains(t, fmt.Sprint(report["volumes"]), "already_restored:true")
-	require.Greater(t, runner.requireObject("volume restore data-00 --dry-run --to " + presentAge)["restored_to"], instant)
-	require.Equal(t, 1, strings.Count(runner.requireSuccess("volume restore --abort data-00"), "Ended the restore"))
+	require.Greater(t, runner.requireObject("volume restore data-000 --dry-run --to " + presentAge)["restored_to"], instant)
+	require.Equal(t, 1, strings.Count(runner.requireSuccess("volume restore --abort data-000"), "Ended the restore"))
 }
 
 func TestFailedCheckKeepsAPlanThatAnotherCommandHasResumed(t *testing.T) {

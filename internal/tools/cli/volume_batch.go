@@ -11,7 +11,8 @@ import (
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
-const volumeConcurrency = 32
+// volumeConcurrency lets the volumes of a group share the catalog's reads and syncs; see journal/commands-on-many-volumes.md.
+const volumeConcurrency = 128
 
 // runForVolumes calls operation concurrently for every index below volumeCount, reports
 // the progress under verb, and returns the first error after all calls have ended.

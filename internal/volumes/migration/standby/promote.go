@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	promotionConcurrency = 64
+	// promotionConcurrency lets the members share the catalog's reads and syncs; see journal/commands-on-many-volumes.md.
+	promotionConcurrency = 256
 	// fenceTimeout includes the publish of the source's log.
 	fenceTimeout = 30 * time.Second
 	// probeTimeout is what a stopped source adds to a promotion.
@@ -31,7 +32,7 @@ const (
 	catchUpTimeout      = time.Minute
 	catchUpPollInterval = 200 * time.Millisecond
 	// promotionsPerBatch volumes are created, and then made attachable. A follower does the latter after completionDelay.
-	promotionsPerBatch = 256
+	promotionsPerBatch = 4 * promotionConcurrency
 	completionDelay    = 5 * time.Second
 )
 
