@@ -33,6 +33,9 @@ const (
 	// delist only some of the former holders. Each table interrupts running repairs.
 	partialDelistFactor   = 20
 	minPartialDelistDelay = 5 * time.Second
+	// A table that only changes capacities waits capacityDelay, or capacityDelayWhileDown while a node is down. At a cold
+	// start the nodes register their new capacities one by one, and each table in between would move data.
+	capacityDelay, capacityDelayWhileDown = 10 * time.Second, 5 * time.Minute
 	// lossCheckInterval separates the calls of ListLosses while a replacement is postponed.
 	lossCheckInterval = 5 * time.Second
 )
@@ -182,7 +185,7 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 
 	isRelaxed, dependsOnFill := c.planZoneRelaxation(table, selection)
 	needsReassign := len(selection.nodes) >= OwnerCount && (!slices.Equal(selection.nodes, current) || isRelaxed != table.isZoneLimitRelaxed)
-	reassignAt := trackDeadline(&c.reassignSince, needsReassign, now, batchDelay)
+	reassignAt := trackDeadline(&c.reassignSince, needsReassign, now, max(batchDelay, selection.computeCapacityDelay(current)))
 	if needsReassign && !now.Before(reassignAt) {
 		base := *table
 		base.isZoneLimitRelaxed = isRelaxed
@@ -206,6 +209,19 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 		return next, time.Time{}, nil
 	}
 	return nil, getEarliest(deadline, delistAt), nil
+}
+
+// computeCapacityDelay returns zero unless s differs from current in capacities and in nothing else.
+func (s *nodeSelection) computeCapacityDelay(current []Node) time.Duration {
+	hasSameNodes := slices.EqualFunc(s.nodes, current, func(a, b Node) bool { return a.Name == b.Name && a.Zone == b.Zone })
+	switch {
+	case !hasSameNodes || slices.Equal(s.nodes, current):
+		return 0
+	case len(s.down) > 0:
+		return capacityDelayWhileDown
+	default:
+		return capacityDelay
+	}
 }
 
 // planFirstTable waits until nodes have stopped joining, because a second table would

@@ -102,6 +102,40 @@ func TestRebootDoesNotChangeTable(t *testing.T) {
 	})
 }
 
+func (f *controllerFixture) doubleCapacity(name id.Node) {
+	restarted := membershiptest.NewNode(name)
+	restarted.CapacityBytes *= 2
+	f.members.SetNode(restarted)
+}
+
+func TestNewCapacitiesAtAColdStartMoveNoPartition(t *testing.T) {
+	runControllers(t, fiveNames, func(t *testing.T, f *controllerFixture) {
+		first := f.getTableAfter(0)
+		f.doubleCapacity("a")
+		f.getTableAfter(capacityDelay / 2) // The other nodes count as up until their leases expire.
+		for _, name := range fiveNames[1:] {
+			f.members.SetUp(name, false)
+		}
+		for _, name := range fiveNames[1:] {
+			require.EqualValues(t, 1, f.getTableAfter(capacityDelay).Version)
+			f.doubleCapacity(name)
+		}
+		table := f.getTableAfter(time.Second)
+		require.EqualValues(t, 2, table.Version)
+		for partition := range id.Partition(table.GetPartitionCount()) {
+			require.ElementsMatch(t, first.ListHolders(partition)[:OwnerCount], table.ListHolders(partition)[:OwnerCount])
+		}
+	})
+}
+
+func TestNewCapacityOfOneNodeAppliesAfterItsDelay(t *testing.T) {
+	runControllers(t, fiveNames, func(t *testing.T, f *controllerFixture) {
+		f.getTableAfter(0)
+		f.doubleCapacity("a")
+		require.EqualValues(t, 2, f.getTableAfter(capacityDelay).Version)
+	})
+}
+
 func TestDownNodeIsDelistedOnlyWhenAllOwnersReleaseIt(t *testing.T) {
 	runControllers(t, fiveNames, func(t *testing.T, f *controllerFixture) {
 		f.getTableAfter(0)
