@@ -77,7 +77,7 @@ func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, options G
 			return nil, err
 		}
 		started := c.startFetches(routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, options, useCache)
-		c.advanceFetches(started, selectGetKind(len(started), options.IsBackground), false)
+		c.advanceFetches(started, selectGetKind(len(started), options), false)
 		select {
 		case <-finished:
 		case <-ctx.Done():
@@ -104,7 +104,7 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 			}
 		}
 		if created := c.joinFetch(routing, hashes[index], isShared, waiter{call, index}, nil); created != nil {
-			created.isProbe, created.isScan = call.isProbe, selectGetKind(len(hashes), false) == largeGet
+			created.isProbe, created.isScan = call.isProbe, selectGetKind(len(hashes), GetOptions{}) == largeGet
 			started = append(started, created)
 		}
 	}

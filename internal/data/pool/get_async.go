@@ -50,7 +50,7 @@ func (c *Client) tryStartGetMany(
 
 // queueFetches lets the small reads of one iteration of the event loop share a request to each holder, and a submission to the disk.
 func (c *Client) queueFetches(fetches []*fetch) {
-	if kind := selectGetKind(len(fetches), false); len(fetches) == 0 || kind != smallGet {
+	if kind := selectGetKind(len(fetches), GetOptions{}); len(fetches) == 0 || kind != smallGet {
 		c.advanceFetches(fetches, kind, false)
 		return
 	}
@@ -64,7 +64,7 @@ func (c *Client) queueFetches(fetches []*fetch) {
 // dispatchFetches can block on the local disk, which delays no get by more than a hedge.
 func (c *Client) dispatchFetches() {
 	fetches := c.undispatched.takeFetches()
-	c.advanceFetches(fetches, selectGetKind(len(fetches), false), true)
+	c.advanceFetches(fetches, selectGetKind(len(fetches), GetOptions{}), true)
 }
 
 type fetchQueue struct {

@@ -5,7 +5,9 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/rpc/peerlatency"
+	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/blockstore"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // getKind separates the gets whose latencies are not comparable.
@@ -16,6 +18,8 @@ const (
 	// largeGet is a part of a read of more than blockstore.MaxInlineBlockCount blocks.
 	largeGet
 	backgroundGet
+	// pacedGet is a background get with GetOptions.IsPaced.
+	pacedGet
 	getKindCount
 )
 
@@ -24,16 +28,30 @@ var getPolicies = [getKindCount]peerlatency.Policy{
 	smallGet:      {Factor: 6, MinDelay: 4 * time.Millisecond, MaxDelay: maxHedgeDelay},
 	largeGet:      {Factor: 2, MinDelay: 8 * time.Millisecond, MaxDelay: maxHedgeDelay},
 	backgroundGet: {Factor: 8, MinDelay: 250 * time.Millisecond, MaxDelay: maxHedgeDelay},
+	pacedGet:      {Factor: 8, MinDelay: 250*time.Millisecond + maxPacingDelay, MaxDelay: maxHedgeDelay},
 }
 
-func selectGetKind(fetchCount int, isBackground bool) getKind {
+func selectGetKind(fetchCount int, options GetOptions) getKind {
 	switch {
-	case isBackground:
+	case options.IsBackground && options.IsPaced:
+		return pacedGet
+	case options.IsBackground:
 		return backgroundGet
 	case fetchCount > blockstore.MaxInlineBlockCount:
 		return largeGet
 	default:
 		return smallGet
+	}
+}
+
+func (k getKind) getMethod() transport.Method {
+	switch k {
+	case pacedGet:
+		return backgroundGetMethod.WithClass(scheduling.ClassRepair)
+	case backgroundGet:
+		return backgroundGetMethod
+	default:
+		return getMethod
 	}
 }
 

@@ -112,14 +112,10 @@ func (r *getRequest) send(mayBlock bool) {
 	}
 	r.client.metrics.fetchedBlocks.Add(float64(len(hashes)))
 	if r.source.kind == sourceLocalStore {
-		config.Local.selectReadLimiter(r.kind == backgroundGet).startRead(hashes, mayBlock, r.handleCopies)
+		config.Local.selectReader(r.kind).startRead(hashes, mayBlock, r.handleCopies)
 		return
 	}
-	method := getMethod
-	if r.kind == backgroundGet {
-		method = backgroundGetMethod
-	}
-	if err := config.Endpoint.Send(r.source.name, method, r.handleReply, encodeHashes(hashes)); err != nil {
+	if err := config.Endpoint.Send(r.source.name, r.kind.getMethod(), r.handleReply, encodeHashes(hashes)); err != nil {
 		r.handleCopies(nil, err)
 	}
 }

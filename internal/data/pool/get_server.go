@@ -42,13 +42,11 @@ func newReadLimiter(store Store, maxBlockCount int64) *readLimiter {
 
 // startRead is Store.StartGetMany within the limits. Only with mayBlock does it use the disk on the calling goroutine.
 func (l *readLimiter) startRead(hashes []block.Hash, mayBlock bool, done func([]block.Encoded, error)) {
-	pendingCount := l.pendingCount.Add(1)
-	if pendingCount > maxPendingReads {
-		l.pendingCount.Add(-1)
-		done(nil, errReadRefused)
+	isAccepted := l.acceptRead(done)
+	if !isAccepted {
 		return
 	}
-	weight := int64(max(len(hashes), minReadWeight))
+	weight := computeReadWeight(hashes)
 	finish := func(copies []block.Encoded, err error) {
 		l.pendingCount.Add(-1)
 		done(copies, err)
@@ -65,29 +63,47 @@ func (l *readLimiter) startRead(hashes []block.Hash, mayBlock bool, done func([]
 	}()
 }
 
-func (s *Server) selectReadLimiter(isBackground bool) *readLimiter {
-	if isBackground {
-		return s.backgroundReads
+// acceptRead either counts a get in pendingCount, or passes errReadRefused to done.
+func (l *readLimiter) acceptRead(done func([]block.Encoded, error)) (isAccepted bool) {
+	if l.pendingCount.Add(1) > maxPendingReads {
+		l.pendingCount.Add(-1)
+		done(nil, errReadRefused)
+		return false
 	}
-	return s.foregroundReads
+	return true
+}
+
+func computeReadWeight(hashes []block.Hash) int64 { return int64(max(len(hashes), minReadWeight)) }
+
+func (s *Server) selectReader(kind getKind) readStarter {
+	switch kind {
+	case pacedGet:
+		return s.pacedReads
+	case backgroundGet:
+		return s.backgroundReads
+	default:
+		return s.foregroundReads
+	}
 }
 
 func (s *Server) registerGetMethods() {
 	s.foregroundReads = newReadLimiter(s.config.Store, maxForegroundReadBlocks)
 	s.backgroundReads = newReadLimiter(s.config.Store, maxBackgroundReadBlocks)
+	s.pacedReads = newPacedReader(s.backgroundReads, s.config.Scheduler)
 	s.config.Endpoint.HandleInline(getMethod, func(_ id.Node, body []byte, responder transport.Responder) {
 		scheduling.NoteRequest(len(body) == block.HashSize && s.foregroundReads.pendingCount.Load() == 0)
 		s.config.Scheduler.NoteRequests(1)
 		handleGet(s.foregroundReads, body, true, responder)
 	})
 	s.config.Endpoint.HandleInline(backgroundGetMethod, func(_ id.Node, body []byte, responder transport.Responder) {
-		handleGet(s.backgroundReads, body, false, responder)
+		kind := selectGetKind(0, GetOptions{IsBackground: true, IsPaced: responder.GetClass().IsDeferrable()})
+		handleGet(s.selectReader(kind), body, false, responder)
 	})
 	s.config.Endpoint.Handle(verifyMethod, s.handleVerify)
 	transport.HandleTyped(s.config.Endpoint, searchMethod, s.handleSearch)
 }
 
-func handleGet(reads *readLimiter, body hashList, mayBlock bool, responder transport.Responder) {
+func handleGet(reads readStarter, body hashList, mayBlock bool, responder transport.Responder) {
 	hashes, err := body.decodeHashes()
 	if err != nil {
 		responder.Fail(err)

@@ -61,5 +61,5 @@ func (c *Client) Prefetch(hashes []block.Hash, spread time.Duration) {
 		}
 	}
 	c.cacheFillCount.Add(int64(len(started)))
-	pacer.startRequests(c.planRequests(started, selectGetKind(len(started), false)), spread)
+	pacer.startRequests(c.planRequests(started, selectGetKind(len(started), GetOptions{})), spread)
 }

@@ -111,22 +111,9 @@ func TestSenderAndHoldersChargeTheClassOfAPut(t *testing.T) {
 			if node.Name == "n0" {
 				expected += blockCount * block.Size
 			}
-			require.InEpsilon(t, expected, readGrantedBytes(t, node, class), 0.02)
+			require.InEpsilon(t, expected, node.ReadGrantedBytes(t, class), 0.02)
 		}
 	})
-}
-
-func readGrantedBytes(t *testing.T, node *pooltest.Node, class scheduling.Class) float64 {
-	families, err := node.SchedulerMetrics.Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			if family.GetName() == "varve_scheduler_granted_bytes_total" && metric.GetLabel()[0].GetValue() == class.String() {
-				return metric.GetCounter().GetValue()
-			}
-		}
-	}
-	return 0
 }
 
 func TestPutFailsFastOnlyWithoutThreeTargets(t *testing.T) {

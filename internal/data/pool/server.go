@@ -43,6 +43,7 @@ type Server struct {
 	config                           ServerConfig
 	tables                           *tableFetcher
 	foregroundReads, backgroundReads *readLimiter
+	pacedReads                       *pacedReader
 	putGrouper                       putGrouper
 	onSparePut                       atomic.Pointer[func([]id.Partition)]
 	putCount                         atomic.Uint64

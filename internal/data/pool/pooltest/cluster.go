@@ -231,3 +231,17 @@ func (n *Node) ListHolders(hash block.Hash) []id.Node {
 	table := n.Tables.GetTable()
 	return table.ListHolders(table.GetPartition(hash))
 }
+
+// ReadGrantedBytes returns the work of class that the node's scheduler has granted.
+func (n *Node) ReadGrantedBytes(t testing.TB, class scheduling.Class) float64 {
+	families, err := n.SchedulerMetrics.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "varve_scheduler_granted_bytes_total" && metric.GetLabel()[0].GetValue() == class.String() {
+				return metric.GetCounter().GetValue()
+			}
+		}
+	}
+	return 0
+}

@@ -34,6 +34,8 @@ const (
 	windowMargin = 50 * time.Millisecond
 	// demandWindowMargin is the same time for a demand read. It bounds the replies that a stall leaves queued on the link.
 	demandWindowMargin = 500 * time.Millisecond
+	// A source counts as pacing after minLateReplyCount consecutive replies that exceeded windowMargin.
+	minLateReplyCount = 8
 
 	// Stamping a block that is present reads its three copies. The link does not limit that, so
 	// it may run at stampRateFactor times the budget, or at minStampBytesPerSecond.
@@ -68,6 +70,8 @@ type budget struct {
 	minRoundTrip time.Duration
 	// pendingBytes is the estimate of the replies that have not arrived and are not overdue.
 	pendingBytes int
+	// lateReplyCount counts only the priorities that are paced at the source.
+	lateReplyCount int
 	// stampedUntil is chargedUntil for blocks that were present.
 	stampedUntil time.Time
 }
@@ -110,8 +114,14 @@ func (b *budget) getDelay(priority Priority, now time.Time) time.Duration {
 func (b *budget) isWindowFull() bool { return b.pendingBytes > b.getWindowBytes(windowMargin) }
 
 func (b *budget) getWindowBytes(margin time.Duration) int {
-	return b.countBytes(b.minRoundTrip*3/2 + margin)
+	return b.countBytes(b.getWindowDuration(margin))
 }
+
+func (b *budget) getWindowDuration(margin time.Duration) time.Duration {
+	return b.minRoundTrip*3/2 + margin
+}
+
+func (b *budget) isSourcePacing() bool { return b.lateReplyCount >= minLateReplyCount }
 
 func (b *budget) getDuration(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount) / b.bytesPerSecond * float64(time.Second))
@@ -158,7 +168,13 @@ func (b *budget) settleRequest(request charge, replyBytes int, now time.Time) {
 		return
 	}
 	b.recentSizes[request.priority] = (3*b.estimateSize(request.priority) + byteCount/request.blockCount) / 4
-	if roundTrip := now.Sub(request.sentAt); b.minRoundTrip == 0 || roundTrip < b.minRoundTrip {
+	roundTrip := now.Sub(request.sentAt)
+	if b.minRoundTrip == 0 || roundTrip < b.minRoundTrip {
 		b.minRoundTrip = roundTrip
+	}
+	if request.priority.isPacedAtSource() {
+		if b.lateReplyCount++; roundTrip <= b.getWindowDuration(windowMargin) {
+			b.lateReplyCount = 0
+		}
 	}
 }

@@ -48,6 +48,9 @@ func (p Priority) String() string {
 // isDeferrable reports whether the volume runs at full speed without the blocks.
 func (p Priority) isDeferrable() bool { return p >= PriorityLive }
 
+// isPacedAtSource omits PriorityIndex, which has a hundredth of a move's bytes, and sets the recovery point of a standby.
+func (p Priority) isPacedAtSource() bool { return p != PriorityDemand && p != PriorityIndex }
+
 func (p Priority) getReadMethod() transport.Method {
 	if p == PriorityDemand {
 		return demandReadMethod

@@ -27,9 +27,9 @@ type fetch struct {
 	hash     block.Hash
 	move     id.Move
 	putDelay time.Duration
-	// The shard's mutex guards priority and isQueued.
-	priority Priority
-	isQueued bool
+	// The shard's mutex guards priority, isQueued and isPaced, which is set when a request that the source may delay is sent.
+	priority          Priority
+	isQueued, isPaced bool
 
 	// received is closed once encoded or err is final. Both are nil if the source has no copy or was not asked.
 	received chan struct{}
@@ -41,14 +41,16 @@ type fetch struct {
 	generation id.Generation
 }
 
-func (f *fetch) hasEndedEmpty() bool {
+func (f *fetch) isReceived() bool {
 	select {
 	case <-f.received:
-		return f.encoded == nil
+		return true
 	default:
 		return false
 	}
 }
+
+func (f *fetch) hasEndedEmpty() bool { return f.isReceived() && f.encoded == nil }
 
 // shard schedules the fetches of one route. It has a goroutine only while fetches are queued.
 type shard struct {
@@ -101,7 +103,7 @@ func (s *shard) claimFetches(request pullRequest, hashes []block.Hash) (fetches,
 	for _, hash := range hashes {
 		existing := s.fetches[hash]
 		// An empty fetch stays registered until the rest of its batch is stored.
-		if existing != nil && (existing.hasEndedEmpty() || s.isBlockedByOtherMove(existing, request.Move)) {
+		if existing != nil && (existing.hasEndedEmpty() || s.isBlockedByOtherMove(existing, request.Move) || s.delaysDemandRead(existing, request.Priority)) {
 			existing = nil
 		}
 		canJoin := existing != nil && (existing.move == request.Move || !request.IsForwarded || defect.IsEnabled(defect.JoinLaterMove))
@@ -118,6 +120,11 @@ func (s *shard) claimFetches(request pullRequest, hashes []block.Hash) (fetches,
 		fetches, created = append(fetches, added), append(created, added)
 	}
 	return fetches, created, nil
+}
+
+// delaysDemandRead reports whether a request of priority must pull a block again, because the source is pacing existing. It requires s.mutex.
+func (s *shard) delaysDemandRead(existing *fetch, priority Priority) bool {
+	return priority == PriorityDemand && existing.isPaced && !existing.isReceived() && s.budget.isSourcePacing()
 }
 
 // raisePriority requires s.mutex.
@@ -242,7 +249,7 @@ func (s *shard) takeBatch(move *moveQueue, priority Priority) (batch []*fetch) {
 	queue, limit := move.queues[priority], s.budget.getBatchLimit(priority)
 	for ; len(queue) > 0 && len(batch) < limit; queue = queue[1:] {
 		if next := queue[0].fetch; next.isQueued {
-			next.isQueued, batch = false, append(batch, next)
+			next.isQueued, next.isPaced, batch = false, priority.isPacedAtSource(), append(batch, next)
 		}
 		queue[0].fetch = nil
 	}

@@ -59,7 +59,7 @@ func (g *Gateway) servePull(ctx context.Context, peer string, request pullReques
 // readForPeer leaves the elements empty for which no cluster has a copy. A peer also asks for blocks that
 // were never here, so pool.ErrProbablyAbsent replaces the wait for a holder that is down or lacks a disk.
 func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []block.Hash, priority Priority) ([]block.Encoded, error) {
-	options := pool.GetOptions{IsBackground: priority != PriorityDemand, AbsenceCheck: pool.AcceptAbsence}
+	options := pool.GetOptions{IsBackground: priority != PriorityDemand, IsPaced: priority.isPacedAtSource(), AbsenceCheck: pool.AcceptAbsence}
 	reply := make([]block.Encoded, len(hashes))
 	err := g.readEncoded(ctx, move, hashes, options, reply)
 	if errors.Is(err, pool.ErrNotFound) {
