@@ -4,7 +4,7 @@
 // memory. It spreads the analysis of the volumes that have changed over all nodes.
 //
 // Invariants:
-//   - Nothing is stored, so a new coordinator computes every result again from the timelines.
+//   - Nothing is stored. A new coordinator gets each result from the memory of the node that computed it, or else from the timeline.
 //   - The background scan does no I/O for a volume whose root is unchanged, and causes no publish.
 //   - A volume that cannot be analyzed keeps its last result, and is reported with the cause.
 package fleet
@@ -68,6 +68,7 @@ type Monitor struct {
 	config    Config
 	slots     scheduling.ExpiringSlots
 	isRunning atomic.Bool
+	cache     resultCache
 	// pendingScan holds the newest volume records that Run has yet to process.
 	pendingScan atomic.Pointer[[]catalog.Volume]
 	scanned     chan struct{}

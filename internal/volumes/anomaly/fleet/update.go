@@ -139,6 +139,9 @@ func (m *Monitor) publishWrites(ctx context.Context, volumeID id.Volume) (catalo
 }
 
 func (m *Monitor) analyzeVolume(ctx context.Context, record catalog.Volume, previous Result) Result {
+	if cached, isUsable := m.cache.findResult(record); isUsable && previous.End == 0 {
+		previous = cached
+	}
 	if previous.isCurrent(record) {
 		return previous
 	}
@@ -152,5 +155,6 @@ func (m *Monitor) analyzeVolume(ctx context.Context, record catalog.Volume, prev
 		previous.Name, previous.Failure = record.Name, err.Error()
 		return previous
 	}
+	m.cache.storeResult(record.ID, result)
 	return result
 }
