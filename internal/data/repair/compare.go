@@ -269,7 +269,7 @@ func (s *Service) handleCompare(ctx context.Context, from id.Node, request compa
 			count++
 		}
 		parts := listed[:count]
-		if err := s.config.Store.Scan(blockstore.HashRange{First: parts[0].First, Last: parts[count-1].Last}, func(entry blockstore.Entry) error {
+		if err := s.config.Store.ScanRecentFirst(blockstore.HashRange{First: parts[0].First, Last: parts[count-1].Last}, func(entry blockstore.Entry) error {
 			prefix := blockstore.GetPrefix(entry.Hash)
 			for prefix > parts[0].Last {
 				parts = parts[1:]

@@ -72,7 +72,7 @@ func (s *Service) scanUnlessEmpty(current task, remaining blockstore.HashRange, 
 	if summary, err := s.config.Store.Summarize(current.view.getRange(current.partition)); err != nil || summary.Count == 0 {
 		return err
 	}
-	return s.config.Store.Scan(remaining, visit)
+	return s.config.Store.ScanRecentFirst(remaining, visit)
 }
 
 // sendOffer returns nil if all owners have the entries, and errDelegated if the others have delegated them.

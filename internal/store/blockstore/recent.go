@@ -82,7 +82,7 @@ type Window struct {
 // ReadWindow returns the Window of the last changeCount changes in hashRange and of hashes. Only the
 // present blocks of hashes that are not among those changes cost disk I/O. hashRange must consist of whole buckets.
 func (s *Store) ReadWindow(hashRange HashRange, changeCount int, hashes []block.Hash) (window Window, err error) {
-	if hashRange.First > hashRange.Last || hashRange.First&bucketMask != 0 || hashRange.Last&bucketMask != bucketMask {
+	if !hashRange.hasWholeBuckets() {
 		return window, fmt.Errorf("range %#x to %#x is not aligned to the top 16 bits", hashRange.First, hashRange.Last)
 	}
 	e, err := s.acquireEngine()
@@ -122,4 +122,34 @@ func (s *Store) ReadWindow(hashRange HashRange, changeCount int, hashes []block.
 		}
 	}
 	return window, nil
+}
+
+// ScanRecentFirst is Scan without disk I/O if all blocks of hashRange are among the recent changes, as they usually are in a
+// partition of which the node is a spare. The index still has every copy that was dropped there since its last merge.
+func (s *Store) ScanRecentFirst(hashRange HashRange, visit func(Entry) error) error {
+	if !hashRange.hasWholeBuckets() {
+		return s.Scan(hashRange, visit)
+	}
+	window, err := s.ReadWindow(hashRange, 0, nil)
+	if err == nil && window.Others.Count > 0 && window.Others.Count <= minRecentCount {
+		window, err = s.ReadWindow(hashRange, minRecentCount, nil)
+	}
+	if err != nil {
+		return err
+	}
+	if window.Others != (Summary{}) {
+		return s.Scan(hashRange, visit)
+	}
+	for _, hash := range slices.SortedFunc(maps.Keys(window.Entries), block.Hash.Compare) {
+		if entry := window.Entries[hash]; entry.StoredSize != 0 {
+			if err := visit(entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r HashRange) hasWholeBuckets() bool {
+	return r.First <= r.Last && r.First&bucketMask == 0 && r.Last&bucketMask == bucketMask
 }
