@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/defect"
@@ -13,6 +16,9 @@ import (
 	"github.com/varve-storage/varve/internal/store/hashindex"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
+
+// maxConcurrentPackOpens applies to each disk. One of 5 TB has 20,000 packs, and each open reads an inode and a header.
+const maxConcurrentPackOpens = 32
 
 // recovery builds the state of a new engine from its disks.
 type recovery struct {
@@ -156,34 +162,49 @@ func (c *diskContents) load(d *disk) error {
 		return err
 	}
 	c.hasIndex = slices.Contains(names, indexName)
+	var opens errgroup.Group
+	var headerMutex sync.Mutex
+	opens.SetLimit(maxConcurrentPackOpens)
 	for _, name := range names {
-		if identifier, salt, ok := parsePackName(name); ok {
-			if err := c.openPack(&pack{id: identifier, salt: salt, disk: d}); err != nil {
+		identifier, salt, isPack := parsePackName(name)
+		if !isPack {
+			continue
+		}
+		p := &pack{id: identifier, salt: salt, disk: d}
+		c.packs = append(c.packs, p)
+		opens.Go(func() error {
+			header, err := p.openFile()
+			if err != nil {
 				return fmt.Errorf("pack %s: %w", name, err)
 			}
-		}
+			headerMutex.Lock()
+			defer headerMutex.Unlock()
+			c.header.merge(header)
+			return nil
+		})
 	}
-	return nil
+	return opens.Wait()
 }
 
-func (c *diskContents) openPack(p *pack) (err error) {
-	if p.file, err = p.disk.fs.Open(p.getPath()); err != nil {
-		return err
-	}
-	c.packs = append(c.packs, p)
-	fileio.DisableReadahead(p.file)
-	information, err := p.file.Stat()
+// openFile opens an existing pack. The caller closes it after an error too.
+func (p *pack) openFile() (fileHeader, error) {
+	file, err := p.disk.fs.Open(p.getPath())
 	if err != nil {
-		return err
+		return fileHeader{}, err
+	}
+	p.file = file
+	fileio.DisableReadahead(file)
+	information, err := file.Stat()
+	if err != nil {
+		return fileHeader{}, err
 	}
 	p.size.Store(uint32(information.Size()))
 	// An unreadable first sector loses only the records in it.
-	header, err := readFileHeader(p.file)
+	header, err := readFileHeader(file)
 	if errors.Is(err, ErrUnknownVersion) {
-		return err
+		return header, err
 	}
-	c.header.merge(header)
-	return nil
+	return header, nil
 }
 
 // openIndex opens the existing index, or creates one. Two indexes mean that a

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -125,4 +127,29 @@ func TestFailingCheckpointsBoundUnflushedChanges(t *testing.T) {
 	injector.setFunction(nil)
 	putBlocks(t, store, blocks[:1], 1)
 	require.NoError(t, checkBlocks(store, blocks, 1))
+}
+
+func TestStartOpensPacksConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const packCount = 2 * maxConcurrentPackOpens
+		fs, blocks := vfs.NewMem(), makeBlocks(0, packCount)
+		store := openStore(t, makeConfig(fs))
+		for index := range blocks {
+			putBlocks(t, store, blocks[index:][:1], 1)
+			store.engine.appenders.sealPacks(store.engine.packs.listPacks())
+		}
+		require.NoError(t, store.Close())
+		require.Len(t, listFiles(t, fs, "/disk0", ".pack"), packCount)
+		var injector faultInjector
+		injector.setFunction(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".pack") {
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		})
+		startTime := time.Now()
+		store = openStore(t, makeConfig(injector.wrapFS(fs)))
+		require.Equal(t, 2*time.Millisecond, time.Since(startTime))
+		require.NoError(t, checkBlocks(store, blocks, 1))
+	})
 }
