@@ -102,6 +102,12 @@ func (c *Catalog) GetGCRevision(ctx context.Context) (id.Revision, error) {
 	return record.Revision, err
 }
 
+// ReadGCRevision is GetGCRevision within tx.
+func ReadGCRevision(tx *Transaction) (id.Revision, error) {
+	record, _, err := tx.catalog.gcState.Read(tx, gcStateKey)
+	return record.Revision, err
+}
+
 // WatchGCState calls observe with the GC state, at once and after changes. It returns
 // as Collection.Watch does.
 func (c *Catalog) WatchGCState(ctx context.Context, observe func(GCState)) error {

@@ -61,6 +61,8 @@ type Config struct {
 	GetLevel func() space.Level
 	// HasUncheckedLosses, if set, reports that repair has a check due which a new cycle would extend to all roots.
 	HasUncheckedLosses func() bool
+	// PrepareSweep, if set, must succeed before a cycle deletes a block.
+	PrepareSweep func(context.Context) error
 	// RecordSweeps, if set, receives what each node has deleted that has not missed the sweep.
 	RecordSweeps func(context.Context, id.Generation, map[id.Node]map[id.Partition]blockstore.Summary) error
 	// Scheduler is optional.

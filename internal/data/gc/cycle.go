@@ -192,6 +192,11 @@ func (c *cycle) beginSessions(ctx context.Context) error {
 }
 
 func (c *cycle) sweepNodes(ctx context.Context) error {
+	if c.config.PrepareSweep != nil {
+		if err := c.config.PrepareSweep(ctx); err != nil {
+			return fmt.Errorf("prepare the sweep: %w", err)
+		}
+	}
 	if err := c.runSweeps(ctx); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -160,4 +161,19 @@ func TestCycleRaisesTheGCRevisionAfterItsFloor(t *testing.T) {
 	after, err := f.Catalog.GetGCRevision(f.ctx)
 	require.NoError(t, err)
 	require.Greater(t, after, before)
+}
+
+func TestCycleDeletesNothingUnlessItsSweepIsPrepared(t *testing.T) {
+	f := newFixture(t)
+	garbage := f.generateBlocks(10)
+	f.putBlocks(garbage)
+	c := f.newCycle()
+	f.runSteps(c.raiseGeneration, c.raiseFloor, c.readRoots, c.beginSessions, c.markShards)
+	config := *c.config
+	c.config, config.PrepareSweep = &config, func(context.Context) error { return context.DeadlineExceeded }
+	require.ErrorIs(t, c.sweepNodes(f.ctx), context.DeadlineExceeded)
+	require.Equal(t, 3*len(garbage), f.countCopies(garbage))
+	config.PrepareSweep = func(context.Context) error { return nil }
+	f.runSteps(c.sweepNodes)
+	require.Zero(t, f.countCopies(garbage))
 }

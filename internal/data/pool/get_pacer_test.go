@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -14,7 +15,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
-	"github.com/varve-storage/varve/internal/store/blockstore"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
@@ -86,7 +86,7 @@ func TestRemoteHoldersPaceAGetForALimitedTime(t *testing.T) {
 	runWithCommits(t, func(t *testing.T, f *fixture, hashes []block.Hash, startCommits func()) {
 		f.hooks.Store(&storeHooks{beforeGet: func(name id.Node) error {
 			if name != "n1" {
-				return blockstore.ErrNotFound
+				return io.ErrUnexpectedEOF
 			}
 			return nil
 		}})

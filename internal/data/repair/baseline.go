@@ -20,7 +20,7 @@ import (
 // A baseline is a set of roots, after whose read every node has completed its pending handoffs, and then every node has raised its serial.
 // So each block of those roots is on its three owners, unless one starts with an outdated serial. Crashes can have cost only newer blocks.
 // An owner keeps them until it has a certain loss or gives up the partition, and a repair copies them from there.
-// The baseline ends when some partition has no such owner left, with a change of the GC revision, and with a catalog restore.
+// The baseline ends when some partition has no such owner left, before a sweep if the GC revision has changed, and with a catalog restore.
 
 const (
 	baselineKey = "newest"
@@ -122,13 +122,25 @@ func (s *Service) readBaseline(ctx context.Context) (valid *baseline, err error)
 		}
 		return err
 	})
-	if err != nil || valid == nil {
-		return nil, err
-	}
-	if gcRevision, err := metadata.GetGCRevision(ctx); err != nil || valid.GCRevision != gcRevision {
+	if err != nil {
 		return nil, err
 	}
 	return valid, nil
+}
+
+// PrepareSweep must succeed between a cycle's catalog.AnnounceSweep and its first deletion. It ends a baseline
+// that may be older than the cycle's roots, and so may name garbage. During a long mark, a newer one replaces that.
+func (s *Service) PrepareSweep(ctx context.Context) error {
+	baselines := openBaselines(s.config.Catalog)
+	_, err := s.config.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		gcRevision, revisionErr := catalog.ReadGCRevision(tx)
+		record, exists, err := baselines.Read(tx, baselineKey)
+		if err := errors.Join(revisionErr, err); err != nil || !exists || record.Value.GCRevision == gcRevision {
+			return err
+		}
+		return baselines.Remove(tx, baselineKey)
+	})
+	return err
 }
 
 // maintainBaseline works only on the resolver of a large pool without unresolved losses or former holders.
@@ -161,7 +173,8 @@ func (s *Service) maintainBaseline(ctx context.Context) error {
 	return nil
 }
 
-// renewBaseline adds the roots to next, and stores it unless it equals last. It fails if the record of losses has changed after lossRevision.
+// renewBaseline adds the roots to next, and stores it unless it equals last. It fails if the record of losses has changed after lossRevision,
+// or the GC revision after next.GCRevision, because PrepareSweep may have run since.
 func (s *Service) renewBaseline(ctx context.Context, current *view, next *baseline, last baseline, lossRevision id.Revision) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
@@ -187,6 +200,10 @@ func (s *Service) renewBaseline(ctx context.Context, current *view, next *baseli
 		listed, _, err := s.diskLosses.records.Read(tx, diskLossKey)
 		if err == nil && (losses.revision != lossRevision || listed.Revision != losses.listRevision) {
 			err = errors.New("a node has crashed or lost copies meanwhile")
+		}
+		gcRevision, revisionErr := catalog.ReadGCRevision(tx)
+		if err = errors.Join(err, revisionErr); err == nil && gcRevision != next.GCRevision {
+			err = errors.New("a collection has started meanwhile")
 		}
 		if err != nil {
 			return err

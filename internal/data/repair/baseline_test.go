@@ -102,6 +102,12 @@ func (f *baselineFixture) dropCopies(hash block.Hash) {
 	require.Empty(f.t, f.ListCopies(hash))
 }
 
+// beginSweep takes the steps of a cycle whose mark is too short for a new baseline.
+func (f *baselineFixture) beginSweep() {
+	require.NoError(f.t, f.Catalog.AnnounceSweep(f.ctx))
+	require.NoError(f.t, f.getService("n0").PrepareSweep(f.ctx))
+}
+
 func (f *baselineFixture) countLookups() (count uint64) {
 	for _, node := range f.ListNodes() {
 		count += f.getService(node.Name).lookupCount.Load()
@@ -156,24 +162,51 @@ func TestSweepOfACycleThatStartedBeforeTheBaselineHidesNoLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newBaselineFixture(t, pooltest.ClusterOptions{NodeCount: 3, PartitionCount: 1}, 1000)
 		// The cycle reads its roots while the volume has another one, and deletes the root of the baseline.
-		require.NoError(t, f.Catalog.AnnounceSweep(f.ctx))
+		f.beginSweep()
 		f.revertBlock(f.volume.Root) // The volume has recreated that root, and the new copies are lost.
 		f.requireOneLostBlock()
 	})
 }
 
-func TestCollectionEndsTheBaseline(t *testing.T) {
+func TestOnlyTheSweepOfACollectionEndsAnOlderBaseline(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		markDuration          time.Duration
+		hasSweep, expectsWalk bool
+	}{{time.Second, false, false}, {time.Second, true, true}, {2 * baselinePollInterval, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newBaselineFixture(t, pooltest.ClusterOptions{}, 1000)
+			state, err := f.Catalog.RaiseGeneration(f.ctx)
+			require.NoError(t, err)
+			_, err = f.Catalog.RaiseFloor(f.ctx, state.Generation)
+			require.NoError(t, err)
+			if time.Sleep(test.markDuration); test.hasSweep {
+				require.NoError(t, f.getService("n0").PrepareSweep(f.ctx))
+			}
+			f.crashNodes("n0", "n1", "n2", "n3", "n4")
+			f.waitUntilHealthy()
+			require.Equal(t, test.expectsWalk, f.countLookups() > 1000, "%+v", test)
+		})
+	}
+}
+
+func TestBaselineOfRootsThatPrecedeASweepIsNotStoredAfterIt(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newBaselineFixture(t, pooltest.ClusterOptions{}, 1000)
-		state, err := f.Catalog.RaiseGeneration(f.ctx)
+		f := newBaselineFixture(t, pooltest.ClusterOptions{}, 10)
+		s := f.getService("n0")
+		renewBaseline := func(betweenSteps func()) error {
+			gcRevision, err := f.Catalog.GetGCRevision(f.ctx)
+			require.NoError(t, err)
+			betweenSteps()
+			view := s.backlog.getView()
+			return s.renewBaseline(f.ctx, view, &baseline{TableVersion: view.table.Version, GCRevision: gcRevision}, baseline{}, s.diskLosses.getSet().revision)
+		}
+		require.NoError(t, renewBaseline(func() {}))
+		require.ErrorContains(t, renewBaseline(f.beginSweep), "a collection has started")
+		current, err := s.readBaseline(f.ctx)
 		require.NoError(t, err)
-		_, err = f.Catalog.RaiseFloor(f.ctx, state.Generation)
-		require.NoError(t, err)
-		time.Sleep(time.Second)
-		f.crashNodes("n0", "n1", "n2", "n3", "n4")
-		f.waitUntilHealthy()
-		require.Greater(t, f.countLookups(), uint64(1000))
+		require.Nil(t, current)
 	})
 }
 

@@ -78,7 +78,7 @@ func TestUnsweptGarbageDoesNotCountAsThreeCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newBaselineFixture(t, pooltest.ClusterOptions{NodeCount: 3, PartitionCount: 1}, 1000)
 		owners, revived := f.GetNode("n0").ListHolders(block.Hash{}), generateShortBlocks(3, 1)
-		require.NoError(t, f.Catalog.AnnounceSweep(f.ctx))
+		f.beginSweep()
 		f.sweepBlocks(1, revived, owners[0]) // A walk that trusts the repair asks only this owner.
 		f.crashNodes(owners...)
 		f.waitUntilHealthy()

@@ -143,7 +143,7 @@ func (s *Service) repeatPostponedWalk(ctx context.Context) error {
 	return err
 }
 
-// HasUncheckedLosses reports whether a check is due that the start of a collection would extend to all roots.
+// HasUncheckedLosses reports whether a check is due that the sweep of a collection would extend to all roots.
 func (s *Service) HasUncheckedLosses() bool {
 	return len(s.diskLosses.getSet().nodes) >= placement.OwnerCount
 }

@@ -23,6 +23,7 @@ func (p *process) openCollector() (err error) {
 		FS: p.environment.FS, SpoolDirectory: p.getDataPath("gc-marks"), Interval: p.options.GCInterval,
 		WaitForCopies:      func(ctx context.Context) error { return p.repair.Load().WaitForCopies(ctx) },
 		HasUncheckedLosses: func() bool { return p.repair.Load().HasUncheckedLosses() },
+		PrepareSweep:       func(ctx context.Context) error { return p.repair.Load().PrepareSweep(ctx) },
 		RecordSweeps: func(ctx context.Context, generation id.Generation, deleted map[id.Node]map[id.Partition]blockstore.Summary) error {
 			return p.repair.Load().RecordSweeps(ctx, generation, deleted)
 		},
