@@ -22,4 +22,8 @@ Without the condition on the owners, the test that drains all three and reverts 
 **A race found on the way.** The reports of a status are no snapshot. A source can report before the last pull makes it discard a corrupt copy, and the puller afterwards.
 The full walk would have covered that, so the resolver now asks a second time before it acts. This was found by reading, and has no test.
 
-**Limit.** The start of a collection still ends the baseline, and no new one is made while a node is down or partitions move. Three crashes in that window walk all roots.
+**A collection ends the baseline only when it sweeps.** At first its start did, and that window looked like seconds a day. But a restart of the coordinator can start a cycle, so the two are correlated:
+a benchmark of restarts hit it by accident, and at 20 million copies its walk had not ended after four minutes. The sweep began over a minute after the crashes.
+The coordinator now deletes an older baseline just before the sweep, and a renewal fails if the GC revision has changed. A second record with the revision of the last sweep would need no call into repair, but one more stored format.
+
+**Limit.** No new baseline is made while a node is down or partitions move. If that lasts from the start of a cycle to its sweep, three crashes walk all roots until it ends.
