@@ -32,6 +32,10 @@ Frames that are written together already share a record and a system call, so no
 **Three** gave 8.0 and 29 ms at 218%, against 7.4 and 28 at 241% without a limit, in a later run. On one loaded machine, one round saved another 6% at equal latency,
 but it makes every overlapping commit wait a whole round trip. I expected much more from batching; per-byte costs dominate at this load.
 
+Three were too few once a round trip took milliseconds. On ten such machines at 10x, with variants [changing every 100 ms](commit-latency.md#many-factors-in-one-run), twelve rounds lowered p50 by 14% and p99 by 8%, for 1% more CPU time.
+On one machine they gained 2 to 4%, and 10% on a busy host. But a burst then went out as twelve batches of one record, and a deep queue took twice as long to find its fastest members.
+So a node has **up to eight** rounds, and an arrival starts one beyond the third only 250 µs after the last. That rule was not timed on separate machines.
+
 ## The fourth copy
 
 | 1x, interleaved | p50 | p99 | Node's CPU, percent of a core |

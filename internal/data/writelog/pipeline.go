@@ -19,8 +19,10 @@ const (
 	sharedBulkWindow   = 256 << 10
 	// A node is loaded while the mean interval between its arrivals is below loadedInterval.
 	loadedInterval = 3500 * time.Microsecond
-	// maxRoundCount is the number of rounds that a loaded node has in flight.
-	maxRoundCount = 3
+	// A loaded node has up to maxRoundCount rounds in flight, which a round trip of milliseconds needs. Beyond minRoundCount,
+	// an arrival starts one only minRoundInterval after the last, so that a burst shares its batches. See journal/log-rounds.md.
+	minRoundCount, maxRoundCount = 3, 8
+	minRoundInterval             = 250 * time.Microsecond
 )
 
 // pipeline decides when the batches of all Writers of one node are sent.
@@ -29,10 +31,10 @@ const (
 // A loaded node limits its rounds in flight, so rounds grow with the load, and the work per write falls.
 type pipeline struct {
 	// mutex follows Writer.mutex.
-	mutex                           sync.Mutex
-	lastArrivalTime, lastCommitTime time.Time
-	meanInterval                    time.Duration
-	inFlight                        pipelineShare
+	mutex                                          sync.Mutex
+	lastArrivalTime, lastCommitTime, lastRoundTime time.Time
+	meanInterval                                   time.Duration
+	inFlight                                       pipelineShare
 	// bulkBatchCount orders the turns of the waiting Writers.
 	bulkBatchCount uint64
 	// overtakeCount counts the bulk batches that only urgentBulkWindow has admitted.
@@ -54,7 +56,11 @@ type pipelineTurn struct {
 }
 
 // round is one pass over the Writers. Only its first batch that could still grow needs room in the pipeline.
-type round struct{ isAdmitted bool }
+type round struct {
+	isAdmitted bool
+	// isReplacement means that another round has just ended. It ignores minRoundInterval, or new arrivals could starve the waiting Writers.
+	isReplacement bool
+}
 
 // noteArrival counts the requests of one Dispatch as one arrival.
 func (p *pipeline) noteArrival(now time.Time) {
@@ -71,6 +77,14 @@ func (p *pipeline) isLoaded() bool {
 }
 
 func (p *pipeline) isLoadedLocked() bool { return p.meanInterval < loadedInterval }
+
+func (p *pipeline) canStartRoundLocked(next *round, now time.Time) bool {
+	limit := minRoundCount
+	if next.isReplacement || now.Sub(p.lastRoundTime) >= minRoundInterval {
+		limit = maxRoundCount
+	}
+	return p.inFlight.roundCount < limit || !p.isLoadedLocked()
+}
 
 // admitBatch takes the share of next, the first unsent batch of w. If that has no room, a later
 // releaseShare resumes w. The caller holds w.mutex.
@@ -94,7 +108,7 @@ func (p *pipeline) admitBatch(w *Writer, next *batch, current *round, now time.T
 	default:
 		bulkWindow = sharedBulkWindow
 	}
-	if share.bulkBytes > 0 && p.inFlight.bulkBytes >= bulkWindow || share.roundCount > 0 && p.inFlight.roundCount >= maxRoundCount && p.isLoadedLocked() {
+	if share.bulkBytes > 0 && p.inFlight.bulkBytes >= bulkWindow || share.roundCount > 0 && !p.canStartRoundLocked(current, now) {
 		if !w.turn.isWaiting {
 			w.turn.isWaiting, p.waiting = true, append(p.waiting, w)
 		}
@@ -107,7 +121,9 @@ func (p *pipeline) admitBatch(w *Writer, next *batch, current *round, now time.T
 		p.overtakeCount++
 	}
 	p.inFlight.addShare(share)
-	current.isAdmitted = current.isAdmitted || share.roundCount > 0
+	if share.roundCount > 0 {
+		current.isAdmitted, p.lastRoundTime = true, now
+	}
 	if share.bulkBytes > 0 {
 		p.bulkBatchCount++
 		w.turn.lastBulkBatch = p.bulkBatchCount
@@ -134,7 +150,7 @@ func (p *pipeline) releaseShare(share pipelineShare) {
 		w.turn.isWaiting = false
 	}
 	p.mutex.Unlock()
-	var shared round
+	shared := round{isReplacement: share.roundCount > 0}
 	for _, w := range resumed {
 		w.sendBatches(&shared)
 	}

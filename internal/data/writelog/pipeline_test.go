@@ -87,6 +87,27 @@ func TestLoadedNodeCommitsInSharedRounds(t *testing.T) {
 	})
 }
 
+func TestCommitsWaitForNoRoundOnALongRoundTrip(t *testing.T) {
+	runWithoutRestarts(t, 5, func(t *testing.T, f *fixture) {
+		const roundTrip, interval = 6 * time.Millisecond, time.Millisecond
+		writers := f.openWriters(4)
+		f.setRoundTrip(roundTrip)
+		require.Equal(t, roundTrip, runCommits(writers, 200, interval))
+	})
+}
+
+func TestBurstStartsOnlyThreeRounds(t *testing.T) {
+	runWithoutRestarts(t, 5, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		f.setRoundTrip(6 * time.Millisecond)
+		before := f.countCopies(commitPayload)
+		for range 20 {
+			writer.startRequest(commitPayload)
+		}
+		require.InDelta(t, 3*3+2, f.countCopies(commitPayload)-before, 2)
+	})
+}
+
 func TestDeepQueueSendsLargeBatchesAndLeavesTheRoundsToOtherVolumes(t *testing.T) {
 	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
 		const roundTrip, interval, writeCount = 4 * time.Millisecond, 50 * time.Microsecond, 2000
