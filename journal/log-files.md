@@ -71,6 +71,10 @@ With four copies at the mean load, the log went from 5.2 to 3.8 bytes per writte
 still writes both pages, and may have to read one first. No such slow disk was available, so each store times its first 256 small commits and chooses.
 The space in the file is not saved.
 
+That choice tolerated sectors that were a quarter slower, and I took less for harmless. On a virtual disk that reports physical sectors of 4 KiB, a lone synced write takes 68 µs with 4,608 bytes and 65 with 8,192.
+But when five nodes shared it, [whole pages](commit-latency.md#many-factors-in-one-run) lowered the commits' p50 and p99 by 10 and 9% at 5x, and by 8 and 6% at 10x, for 7 to 9% more disk bytes.
+A [capped disk](capped-disks.md) has no room for those, so a node writes pages, and sectors only while it is congested.
+
 ## Growth under load
 
 Once destage could be deferred, a steady 10x on one slow disk wrote 13 GB of zeros into new files, beside 13.5 GB of records. Files that a commit is about to need now come from

@@ -91,7 +91,7 @@ func (l *lane) dequeueGroupLocked() *group {
 	case file != nil:
 		file.lane = l
 		// A write that ends within an unwritten block waits for the disk in its submission.
-		next.usesPages = file.record.IsUnwritten || l.padding.selectPages(length)
+		next.usesPages = file.record.IsUnwritten || l.padding.selectPages(length, l.config.Scheduler.IsCongested())
 		if next.writeLength = alignUp(length); !next.usesPages {
 			next.writeLength = (length + file.writeUnit - 1) / file.writeUnit * file.writeUnit
 		}
