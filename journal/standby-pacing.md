@@ -65,4 +65,13 @@ The commit p99 is 1.4 times that without standbys, and the goal is 1.15. The poo
 What remains is the catalog's commits on the same disk, and the reads for the standby, which the source serves as urgent work at the rate of the link.
 A run that paced those reads, and one that omitted them, met an overloaded host and showed nothing.
 
+A later series on the quiet machine had one run of 20 s for each row, so its differences are within the noise. It has the grouped heads, and suggests that the pulls cost more than the publishes.
+
+| 100 volumes | Commit p50, µs | p99 | Source's cores | Lag p99 |
+| --- | --- | --- | --- | --- |
+| No standby | 1,159 | 3,343 | 1.15 | |
+| All protected | 1,031 | 3,823 | 1.44 | 2.72 s |
+| With [merged catalog commits](commands-on-many-volumes.md), 19% fewer calls | 1,167 | 3,471 | 1.50 | 1.90 s |
+| Heads are published, but not pulled | 1,071 | 2,911 | 1.32 | |
+
 Before a shard pulls a block, it asks the three owners whether they have it, once for each head. By calculation, that is 400 messages a second for each node at 4,000 standbys, without syncs.

@@ -26,7 +26,8 @@ The repeated promotion gave that state, with the present as its instant, althoug
 Claims, earlier tenures with the same feed ID and third clusters were read, and gave nothing further: each either changes the lineage or removes the record.
 
 **Tests.** Those in `standby_fence_test.go` failed without their fixes. `models/ownership.pml` now deletes and restores grants, and three mutations of it give this bug and the previous one.
-The simulation had missed it, because it never uses a superseded volume that has a grant, and excuses the writes that a restore may have discarded.
+The simulation had missed it, because it never used a superseded volume that had a grant, and excuses the writes that a restore may have discarded.
+It now overwrites such volumes, and found the bug in one of two seeds with the fix removed.
 
 ## Three stuck states
 

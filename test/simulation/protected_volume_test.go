@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -199,11 +200,9 @@ func (v *protectedVolume) purgeSupersededVolume(ctx context.Context, c, _ *clust
 		return catalog.ErrNotFound
 	}
 	store := catalog.New(c.catalog.store)
-	volumes, _ := store.ListVolumes(ctx)                                                                   // An error selects none.
-	grant, _ := catalog.NewCollection[struct{ Volume id.Volume }](store, "standby-grant").Get(ctx, v.name) // There may be none.
-	index := slices.IndexFunc(volumes, func(record catalog.Volume) bool {
-		return v.isSuperseded(record) && record.ID != grant.Value.Volume
-	})
+	volumes, _ := store.ListVolumes(ctx) // An error selects none.
+	granted := v.getGrantedVolume(ctx, store)
+	index := slices.IndexFunc(volumes, func(record catalog.Volume) bool { return v.isSuperseded(record) && record.ID != granted })
 	if index < 0 {
 		return catalog.ErrNotFound
 	}
@@ -220,6 +219,25 @@ func (v *protectedVolume) purgeSupersededVolume(ctx context.Context, c, _ *clust
 		return err
 	}
 	return c.purgeVolume(ctx, name)
+}
+
+// overwriteSupersededVolume gives the volume of an interrupted promotion a content that no lineage has had.
+func (v *protectedVolume) overwriteSupersededVolume(ctx context.Context, c, _ *cluster) error {
+	store := catalog.New(c.catalog.store)
+	record, err := store.GetVolume(ctx, v.getGrantedVolume(ctx, store))
+	if err != nil || !v.isSuperseded(record) {
+		return catalog.ErrNotFound
+	}
+	return v.useContent(ctx, c, record.Name, func(record catalog.Volume, export *nbd.Client, content []byte) error {
+		delete(v.lastUses, record.ID)
+		return export.Write(ctx, 0, bytes.Repeat([]byte{0xff}, len(content)))
+	})
+}
+
+// getGrantedVolume returns zero if there is no grant.
+func (v *protectedVolume) getGrantedVolume(ctx context.Context, store *catalog.Catalog) id.Volume {
+	grant, _ := catalog.NewCollection[struct{ Volume id.Volume }](store, "standby-grant").Get(ctx, v.name)
+	return grant.Value.Volume
 }
 
 func (c *cluster) purgeVolume(ctx context.Context, name string) error {

@@ -58,6 +58,7 @@ func (v *protectedVolume) operateUntilCanceled(ctx context.Context) {
 	protect, move, promote := operation{"created standbys", v.createStandby}, operation{"moves of protected volumes", v.moveVolume}, operation{"promotions", v.promoteStandby}
 	operations := []operation{
 		protect, protect, protect, move, move, promote, promote, {"checked clones of standbys", v.checkClone}, {"purged superseded volumes", v.purgeSupersededVolume},
+		{"overwritten superseded volumes", v.overwriteSupersededVolume},
 	}
 	for random := v.operatorRandom; retry.Sleep(ctx, drawDuration(random, 400*time.Millisecond)) == nil; {
 		selected, clusters := selectElement(random, operations...), selectElements(random, v.clusters, 2)
