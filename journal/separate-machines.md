@@ -26,3 +26,8 @@ The profiles of ten nodes, 20 s each, had 100 and 133 CPU seconds. Repair had 15
 The run had begun before the new cluster was healthy. The first comparison of all partitions was still running, and each new node asked all nodes for their reports twice a second for its `/readyz`, which took 14 s.
 
 `peak` now waits for a healthy cluster, and a new node's status queries back off.
+
+## Second question
+
+The rows of the commit goals that name separate machines have no figures for the present commit lane. Five nodes on one disk cannot give them, because they share its syncs and every log has all of them as members.
+On ten machines of four cores, against `947b04c`: what is the capacity, what do bursts of 10x cost, what do two stopped log members cost at 10x, and how long does a forced attach take beside them?
