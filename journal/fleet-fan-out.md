@@ -73,3 +73,11 @@ The log needs only its three fastest members, and destage has a deeper pipeline.
 
 By arithmetic, a wait of 10 s would halve the 54 MB at 400 nodes, and raise put messages from 22 to over 50 a second. An additional message cost about 1 ms of CPU time with 64 processes on one machine, so that is a tenth of a node's CPU time.
 Nothing waits for that drain, because a detach or a snapshot ends the wait.
+
+## Questions for 400 nodes
+
+No run has compared 400 nodes with 10 on the same machines, and one machine cannot carry their load. 200 machines of four cores with two nodes each are the least that can: a node at the full load needs almost one core with its network emulation.
+
+1. Do commit p99, sequential reads and bulk writes hold at 400 nodes, also through a paused rack, a lost zone and a power loss, with the clients' records checked?
+2. How long do a group restore of 4,000 volumes and one rack's restart take?
+3. Does spreading the prefetches gain anything? Are bulk writes faster through the log, or with a slow node's copies sent to spares?
