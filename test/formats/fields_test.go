@@ -24,8 +24,9 @@ const (
 )
 
 // retiredFieldPattern matches the evidence from which earlier releases inferred moves after a restore. The handover records replace it.
+// It also matches a sum in the reports of collections that no release has read.
 var retiredFieldPattern = regexp.MustCompile(
-	`^(restore-(confirmed|lost-import|move|move-roots)[ .[]|restore\.BackupRevision |state file(\.(OlderSnapshotRoots|SnapshotRoots|Revision)[ []|\[string] int64))`)
+	`^(gc-reports\.GarbageBytes |restore-(confirmed|lost-import|move|move-roots)[ .[]|restore\.BackupRevision |state file(\.(OlderSnapshotRoots|SnapshotRoots|Revision)[ []|\[string] int64))`)
 
 // The catalog's decoder ignores unknown fields, so a renamed one would silently read as zero.
 // This also covers the records and fields that exist only briefly, which no fixture can hold.
