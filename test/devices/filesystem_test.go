@@ -26,7 +26,6 @@ func TestFileSystem(t *testing.T) {
 func testDiscard(t *testing.T, cluster *harness.Cluster) {
 	const fileSize = 8 << 20
 	f := createExt4(t, cluster, "discard", "a-0")
-	t.Logf("the device is %s", f.device)
 	client := cluster.AttachVolume(t, "discard").Dial(t)
 	countAllocatedBytes := func() (total int) {
 		extents, err := client.ListExtents(harness.NewContext(t), 0, volumeSize)

@@ -33,6 +33,7 @@ func attachDevice(t testing.TB, cluster *harness.Cluster, volume, node string, f
 	t.Helper()
 	device := cluster.AttachVolume(t, volume, append([]string{"--device", "--node", node}, flags...)...).Device
 	require.Regexp(t, `^/dev/(nbd\d{4,}(p1)?|loop\d{4,})$`, device)
+	t.Logf("the device is %s", device) // Package kernelnbd requires this line.
 	return device
 }
 

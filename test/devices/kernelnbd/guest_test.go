@@ -25,10 +25,13 @@ mkdir -p /tmp/test/devices
 cd /tmp/test/devices # A test reads ../../docs.
 export GOMAXPROCS=1 # Waking another emulated CPU costs more than it gains.
 XDG_CACHE_HOME=/tmp VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 35m -test.parallel 1 -full-size \
-  -test.run 'FileSystem|MountSurvives(Restarts|Crashes|Upgrade)|FencedDevice|LostDevice'
+  -test.run "$(cat /shared/pattern)"
 `
 
-var useGuest = flag.Bool("guest", false, "run the test, which downloads a kernel from Debian")
+var (
+	useGuest    = flag.Bool("guest", false, "run the test, which downloads a kernel from Debian")
+	testPattern = flag.String("guest-run", "FileSystem|MountSurvives(Restarts|Crashes|Upgrade)|FencedDevice|LostDevice", "tests of test/devices to run in the guest")
+)
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
@@ -38,6 +41,7 @@ func TestKernelNBDInGuest(t *testing.T) {
 	}
 	directory := t.TempDir()
 	harness.RunProgram(t, "cp", harness.GetBinary(t), filepath.Join(directory, "varve"))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "pattern"), []byte(*testPattern), 0o600))
 	require.NoError(t, os.CopyFS(filepath.Join(directory, "docs"), os.DirFS("../../../docs")))
 	cacheDirectory, err := os.UserCacheDir()
 	require.NoError(t, err)
