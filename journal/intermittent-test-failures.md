@@ -120,3 +120,12 @@ The client stayed with that node, because no other was ready. With the removed n
 | Declare first, and check the lock afterwards | Rejected: the voters cannot withdraw a declaration that the lock refuses. |
 | A timeout on the check | Rejected: on a locked cluster it can list all volumes. |
 | **Cancel each catalog step once a read takes 5 s, and return `UNAVAILABLE`** | Chosen. The client's next attempt takes the path without a quorum, and all 3 runs ended. The cold start is unchanged. |
+
+## An advance of the test's clock that looked like a correction
+
+`TestClockSteps`, seed 213, once found refusals 5 s beyond the permitted range. After a step back of 3 h, the test advances all clocks by 3 h, and had killed all nodes before their next save of the time, which is due every 5 s.
+No node can tell that from a correction of the step during the outage, so the refusal is right. With the kill directly after the advance, 4 of 4 runs failed. The test now writes for 10 s after such an advance, and the same 4 runs passed.
+
+## The voter tests on an overloaded machine
+
+Nine tests of `internal/cluster/voter` once failed together. Every error was an expired deadline or wait, and none a wrong result. The clusters whose logs were read, among them one of a single node, stalled in the same half minute.

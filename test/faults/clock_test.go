@@ -295,11 +295,16 @@ func (s *clockScenario) runWithoutSteps() {
 }
 
 // advancePastAmbiguity lets the instants pass that a step back has moved to the future.
+// After a long advance, it waits for the nodes to save the time: a restart would take the unsaved advance for a correction of the step.
 func (s *clockScenario) advancePastAmbiguity() {
+	before := s.cluster.Clock.Read().Time
 	for _, instants := range s.checkedRanges {
 		if remaining := instants.Latest.Sub(s.cluster.Clock.Read().Time); remaining > 0 {
 			s.cluster.Clock.AdvanceTime(remaining)
 		}
+	}
+	if s.cluster.Clock.Read().Time.Sub(before) > time.Minute {
+		s.runWithoutSteps()
 	}
 	start := s.cluster.Clock.Read()
 	waitForWrites(s.volumes, 2)
