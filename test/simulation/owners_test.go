@@ -53,8 +53,12 @@ type volumeState struct {
 	cluster *cluster
 	// ackTime is zero unless the write was acknowledged or read.
 	sendTime, ackTime time.Time
-	// hasMoved means that another cluster has served this state or a later one.
-	hasMoved bool
+	// movedGeneration is the least trackedVolume.generation in which another cluster has served this state or a later one, or zero.
+	movedGeneration int
+}
+
+func (s *volumeState) hasMovedBy(generation int) bool {
+	return s.movedGeneration != 0 && s.movedGeneration <= generation
 }
 
 // trackedVolume writes to a volume in whichever cluster attaches it. Each read must return a state that was written,
@@ -66,6 +70,8 @@ type trackedVolume struct {
 	states map[[sha256.Size]byte]*volumeState
 	// newest is the last state that was acknowledged or read.
 	newest *volumeState
+	// generation starts at 1. A forced promotion raises it, because the source may still serve its own, restored state.
+	generation int
 }
 
 func (s *simulation) createTrackedVolume(name string) *trackedVolume {
@@ -74,7 +80,7 @@ func (s *simulation) createTrackedVolume(name string) *trackedVolume {
 	s.requireNoError(err, "create volume "+name)
 	empty := &volumeState{cluster: owner}
 	states := map[[sha256.Size]byte]*volumeState{sha256.Sum256(make([]byte, trackedVolumeBytes)): empty}
-	return &trackedVolume{simulation: s, name: name, random: newRandom(s.random.Uint64()), states: states, newest: empty}
+	return &trackedVolume{simulation: s, name: name, random: newRandom(s.random.Uint64()), states: states, newest: empty, generation: 1}
 }
 
 func (v *trackedVolume) writeUntilCanceled(ctx context.Context) {
@@ -129,12 +135,14 @@ func (v *trackedVolume) checkRead(reader *cluster, content []byte) {
 	}
 	isIncluded := map[*volumeState]bool{}
 	for state := actual; state != nil; state = state.parent {
-		isIncluded[state], state.hasMoved = true, state.hasMoved || state.cluster != reader
+		if isIncluded[state] = true; state.cluster != reader && !state.hasMovedBy(v.generation) {
+			state.movedGeneration = v.generation
+		}
 	}
 	for state := v.newest; !isIncluded[state]; state = state.parent {
-		if state.hasMoved || !state.cluster.restores.mayHaveDiscarded(state) {
+		if state.hasMovedBy(v.generation) || !state.cluster.restores.mayHaveDiscarded(state) {
 			v.failRun("a promise was violated: volume %s in cluster %s lacks the write that cluster %s acknowledged at %s (moved since: %t)",
-				v.name, reader, state.cluster, state.ackTime.UTC().Format(timeFormat), state.hasMoved)
+				v.name, reader, state.cluster, state.ackTime.UTC().Format(timeFormat), state.hasMovedBy(v.generation))
 		}
 		v.addCount("writes that a catalog restore has discarded", 1)
 	}

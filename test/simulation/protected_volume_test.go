@@ -131,6 +131,9 @@ func (v *protectedVolume) readAndWrite(ctx context.Context, c *cluster) error {
 		lineage := record.GetLineage()
 		if v.branches[lineage] == nil {
 			branch := *v.initial
+			if strings.HasPrefix(v.name, forcedPrefix) {
+				branch.generation += len(v.branches)
+			}
 			branch.newest = v.checkPrefix("promoted volume", c, content, lineage, time.Now())
 			v.branches[lineage] = &branch
 		}
