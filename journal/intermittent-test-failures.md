@@ -129,3 +129,12 @@ No node can tell that from a correction of the step during the outage, so the re
 ## The voter tests on an overloaded machine
 
 Nine tests of `internal/cluster/voter` once failed together. Every error was an expired deadline or wait, and none a wrong result. The clusters whose logs were read, among them one of a single node, stalled in the same half minute.
+
+## Two findings of the simulation's checkers
+
+**Seed 2006** reported a lost write. A forced promotion had served it, which marked it as moved. The source, not yet fenced, then lacked it after a restore of its own catalog. Both are permitted, and the promoted volume had the write.
+A read of a forced promotion now marks a write only for that lineage and later ones.
+
+**Seed 8** reported a refusal from 0.7 to 1.1 s after three voters had resumed from a pause of 0.4 s. The writer had followed the step, wrote once more, and was cut off. Its recovery sees only the last published timestamp, which does not show that,
+so it refuses the unpublished writes. The checker accepted refusals after a step only if that exceeded 2 s. It now also accepts the documented 2 s plus the step after a smaller one.
+A longer unpublished tail is refused whole, which the guarantees now say and the checker still reports. Avoiding that needs the last followed step in the volume's record, which was not built.

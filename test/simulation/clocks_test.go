@@ -18,6 +18,9 @@ const (
 	// After most voters' clocks step forward by more than minForwardStep, docs/guarantees.md permits refusals for maxRefusalAfterStep.
 	minForwardStep      = 2 * time.Second
 	maxRefusalAfterStep = 4 * time.Second
+	// After a smaller step of at least minSmallStep, it permits them for smallStepLag plus the step.
+	minSmallStep = 100 * time.Millisecond
+	smallStepLag = 2 * time.Second
 )
 
 // machineClock has a wall clock that can be wrong. Both of its clocks can stand still.
@@ -76,11 +79,11 @@ func (c *machineClock) isStoppedLongerThan(duration time.Duration) bool {
 	return !c.stopTime.IsZero() && time.Since(c.stopTime) > duration
 }
 
-// hasStoppedVoterMajority reports whether the correction of the stopped clocks steps most voters by more than minForwardStep.
-func (c *cluster) hasStoppedVoterMajority() bool {
+// hasStoppedVoterMajority reports whether the correction of the stopped clocks steps most voters by more than minStep.
+func (c *cluster) hasStoppedVoterMajority(minStep time.Duration) bool {
 	stoppedCount := 0
 	for _, m := range c.machines {
-		if m.isVoter() && m.clock.isStoppedLongerThan(minForwardStep) {
+		if m.isVoter() && m.clock.isStoppedLongerThan(minStep) {
 			stoppedCount++
 		}
 	}
@@ -98,10 +101,13 @@ func (i *injector) pauseMachines(targets []*machine) (heal func()) {
 		resumeClocks, correctionDelay := m.clock.stopClocks(), drawDuration(i.random, 3*time.Second)
 		lastContact := i.healthyTime.Add(-maxClockProbeInterval) // Any fault since may have cut the node off from the voters.
 		return func() {
-			if m.isVoter() && i.hasStoppedVoterMajority() {
-				i.clockStops.addForwardStep(time.Now())
-			}
+			isLargeStep, isStep := i.hasStoppedVoterMajority(minForwardStep), i.hasStoppedVoterMajority(minSmallStep)
 			missed := resumeClocks()
+			if m.isVoter() && isLargeStep {
+				i.clockStops.addForwardStep(time.Now(), maxRefusalAfterStep)
+			} else if m.isVoter() && isStep {
+				i.clockStops.addForwardStep(time.Now(), smallStepLag+min(missed, minForwardStep))
+			}
 			i.clockStops.addInterval(lastContact, time.Now())
 			if m.isVoter() {
 				m.clock.stepWall(missed)
@@ -129,10 +135,10 @@ func (s *clockStops) addInterval(start, end time.Time) {
 	s.intervals = append(s.intervals, clock.Interval{Earliest: clock.FromTime(start), Latest: clock.FromTime(end)})
 }
 
-func (s *clockStops) addForwardStep(stepTime time.Time) {
+func (s *clockStops) addForwardStep(stepTime time.Time, maxRefusal time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.afterSteps = append(s.afterSteps, clock.Interval{Earliest: clock.FromTime(stepTime), Latest: clock.FromTime(stepTime.Add(maxRefusalAfterStep))})
+	s.afterSteps = append(s.afterSteps, clock.Interval{Earliest: clock.FromTime(stepTime), Latest: clock.FromTime(stepTime.Add(maxRefusal))})
 }
 
 // explainsRefusal reports whether message refuses a range of instants that overlaps a stop or lies within one of afterSteps, as
@@ -161,11 +167,11 @@ func TestRefusalAfterAStopRequiresAForwardStep(t *testing.T) {
 	var stops clockStops
 	stops.addInterval(resumeTime.Add(-3*time.Second), resumeTime)
 	require.False(t, stops.explainsRefusal(message), "no step")
-	stops.addForwardStep(resumeTime.Add(-time.Second))
+	stops.addForwardStep(resumeTime.Add(-time.Second), maxRefusalAfterStep)
 	require.False(t, stops.explainsRefusal(message), "the range ends more than maxRefusalAfterStep after the step")
-	stops.addForwardStep(resumeTime.Add(time.Second))
+	stops.addForwardStep(resumeTime.Add(time.Second), maxRefusalAfterStep)
 	require.False(t, stops.explainsRefusal(message), "the range starts before the step")
-	stops.addForwardStep(resumeTime)
+	stops.addForwardStep(resumeTime, maxRefusalAfterStep)
 	require.True(t, stops.explainsRefusal(message))
 }
 
