@@ -12,7 +12,7 @@ import (
 
 // journal/paced-reads.md has the measurements behind these values.
 const (
-	// Beside foreground requests, a paced get reads pacedStepCount blocks at a time, so that a commit waits for few at the disk.
+	// Beside commits, a paced get reads pacedStepCount blocks at a time, so that a commit waits for few at the disk.
 	pacedStepCount = 8
 	// maxPacingDelay bounds the waits of one get, so that its sender does not hedge it.
 	maxPacingDelay = 250 * time.Millisecond
@@ -41,7 +41,8 @@ func newPacedReader(reads *readLimiter, scheduler *scheduling.Scheduler) *pacedR
 }
 
 func (r *pacedReader) startRead(hashes []block.Hash, _ bool, done func([]block.Encoded, error)) {
-	if r.scheduler.IsIdle() {
+	// Reads alone do not count, or the demand reads of a move would slow its own hydration from an idle cluster.
+	if !r.scheduler.HasCommits() {
 		r.reads.startRead(hashes, false, done)
 		return
 	}

@@ -12,29 +12,17 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
-	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 var pacedOptions = pool.GetOptions{IsBackground: true, IsPaced: true}
 
-// runWithCommits has three nodes with all of hashes. startCommits gives each the scheduler's least rate, 16 MiB/s.
-func runWithCommits(t *testing.T, test func(t *testing.T, f *fixture, hashes []block.Hash, startCommits func())) {
+// runWithBlocks has three nodes with all of hashes. StartCommits gives each the scheduler's least rate, 16 MiB/s.
+func runWithBlocks(t *testing.T, test func(t *testing.T, f *fixture, hashes []block.Hash)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 3})
-		test(t, f, pooltest.ListHashes(f.putBlocks("n0", 1, 32*pool.MaxHashesPerGet)), func() {
-			go func() {
-				for retry.Sleep(f.ctx, 5*time.Millisecond) == nil {
-					for _, node := range f.ListNodes() {
-						node.Scheduler.NoteRequests(1)
-						node.Scheduler.ObserveLatency(scheduling.StageLogMember, time.Millisecond)
-					}
-				}
-			}()
-			time.Sleep(100 * time.Millisecond)
-		})
+		test(t, f, pooltest.ListHashes(f.putBlocks("n0", 1, 32*pool.MaxHashesPerGet)))
 	})
 }
 
@@ -61,9 +49,10 @@ func (f *fixture) newBlockReader(options pool.GetOptions) func([]block.Hash) err
 }
 
 func TestOnlyPacedGetsYieldToCommits(t *testing.T) {
-	runWithCommits(t, func(t *testing.T, f *fixture, hashes []block.Hash, startCommits func()) {
-		require.Zero(t, measureRequests(t, hashes, 4, f.newBlockReader(pacedOptions)), "an idle node delays nothing")
-		startCommits()
+	runWithBlocks(t, func(t *testing.T, f *fixture, hashes []block.Hash) {
+		f.GetNode("n0").Scheduler.NoteRequests(1)
+		require.Zero(t, measureRequests(t, hashes, 4, f.newBlockReader(pacedOptions)), "a node with reads but no commits delays nothing")
+		f.StartCommits(f.ctx)
 		var otherGets errgroup.Group
 		otherGets.Go(func() error {
 			time.Sleep(100 * time.Millisecond)
@@ -83,14 +72,14 @@ func TestOnlyPacedGetsYieldToCommits(t *testing.T) {
 }
 
 func TestRemoteHoldersPaceAGetForALimitedTime(t *testing.T) {
-	runWithCommits(t, func(t *testing.T, f *fixture, hashes []block.Hash, startCommits func()) {
+	runWithBlocks(t, func(t *testing.T, f *fixture, hashes []block.Hash) {
 		f.hooks.Store(&storeHooks{beforeGet: func(name id.Node) error {
 			if name != "n1" {
 				return io.ErrUnexpectedEOF
 			}
 			return nil
 		}})
-		startCommits()
+		f.StartCommits(f.ctx)
 		require.InDelta(t, 0.7, measureRequests(t, hashes, 4, f.newBlockReader(pacedOptions)).Seconds(), 0.2)
 		require.Less(t, measureRequests(t, hashes, len(hashes), f.newBlockReader(pacedOptions)), 450*time.Millisecond)
 	})

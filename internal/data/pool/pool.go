@@ -50,7 +50,7 @@ type Reader interface {
 type GetOptions struct {
 	// IsBackground marks a get that no user waits for. It uses the bulk lane, hedges late and does not fill the cache.
 	IsBackground bool
-	// IsPaced lets the holders delay a background get beside their foreground requests, by up to maxPacingDelay.
+	// IsPaced lets the holders delay a background get beside their commits, by up to maxPacingDelay.
 	IsPaced bool
 	// BypassesCache makes the get ask the holders, so that it fails for a block that was collected.
 	BypassesCache bool

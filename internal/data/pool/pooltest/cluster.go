@@ -17,6 +17,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/catalog/catalogtest"
@@ -244,4 +245,17 @@ func (n *Node) ReadGrantedBytes(t testing.TB, class scheduling.Class) float64 {
 		}
 	}
 	return 0
+}
+
+// StartCommits reports commits to the scheduler of each running node until ctx ends.
+func (c *Cluster) StartCommits(ctx context.Context) {
+	go func() {
+		for retry.Sleep(ctx, 5*time.Millisecond) == nil {
+			for _, node := range c.ListNodes() {
+				node.Scheduler.NoteRequests(1)
+				node.Scheduler.ObserveLatency(scheduling.StageLogMember, time.Millisecond)
+			}
+		}
+	}()
+	time.Sleep(100 * time.Millisecond)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/sys/scheduling"
-	"github.com/varve-storage/varve/internal/sys/scheduling/schedulingtest"
 )
 
 func TestReadDoesNotJoinAFetchThatHasEndedWithoutContent(t *testing.T) {
@@ -59,9 +58,7 @@ func TestDemandReadDoesNotJoinAPullThatTheSourceIsPacing(t *testing.T) {
 
 func TestSourcePacesTheWarmUpButNeitherDemandReadsNorIndexPages(t *testing.T) {
 	source, destination := newMovePair(t, 1e9)
-	for _, node := range source.pool.ListNodes() {
-		schedulingtest.StartRequests(t.Context(), node.Scheduler)
-	}
+	source.pool.StartCommits(t.Context())
 	seed := uint64(0)
 	// isPaced can be false for a paced pull if the test process pauses, because the nodes then count as idle.
 	isPaced := func(priority Priority) bool {
