@@ -117,5 +117,5 @@ destination on the source's disk had 3.7, 3.8, 14 and 479 ms, after a reference 
 - Beside a mark, p99 rises by 1.4 ms. On tmpfs that doubles it. The least rate is an eighth of the time, far more than 1% of the commits meet it, and so p99 is the cost of meeting one step.
   A lower rate cannot finish a cycle in hours. Nodes without volumes also stayed at 50 to 120 MiB/s while the others were at 16, because they do not see the writers' latency.
 - An empty node learns its reference while it writes its log files and copies, and its sources do not pace their reads. Here all share one disk.
-- The warm-up of a move is urgent and never waits. Each source keeps 192 background reads in flight, so 960 queue at a disk that serves 62,000 a second: 15 ms, and the median commit took 15 and 24.
-  A limit of about 32 beside commits is the next step. It was not built, because it would slow the moves of small clusters, and that was not measured.
+- The warm-up of a move was urgent and never waited. Each source kept 192 background reads in flight, so 960 queue at a disk that serves 62,000 a second: 15 ms, and the median commit took 15 and 24.
+  The holders now [pace those reads](paced-reads.md).

@@ -26,9 +26,25 @@ The rate is the whole gain; the size of a step is within the noise here. Steps o
 A pull waits for the slowest of up to 96 holders, and any of them may be in debt for other work. The floor of 4 MiB/s per holder therefore stays: with it, 400 holders fill 10 Gb/s without waiting (calculated).
 Index pages are not paced. They are a hundredth of a move, and a following standby pulls everything with their priority.
 
+At first any foreground request made a holder pace. But the demand reads of the moved volume are such requests, so only commits count now.
+
 **A demand read joined the pull that had its block,** and would now wait behind a whole window: 1.5 s for 10 Gb/s at 80 MB/s. After eight late replies in a row it pulls the block again instead.
 A threshold of one would send blocks twice on any loaded machine.
 
 ## Repair
 
 The same pacing at the sources of a repair gained nothing: p99 was 4.3 and 3.8 ms instead of 3.7, because the receiver already paces it. It would halve the least rate after a lost zone, where each node sends and receives. Not adopted.
+
+## The mark of a collection
+
+`benchmarks/scale/events --nodes 5 --sizes 1.5 --events baseline,gc` on tmpfs and the same machine, in single runs. Without a collection p99 was 1.1 to 1.3 ms.
+
+| Design | Commit p99, ms | Seconds |
+| --- | --- | --- |
+| As it is | 2.56 | 8.0 |
+| `GOGC=off`; a cycle allocates only about 160 MB per node | 2.99 | 9.4 |
+| A `sched_yield` at every step of a task, and after each 64 KiB that a background get verifies | 2.08 | 7.6 |
+| That, and the mark's gets are paced like a move's | 1.79 | 10.3 |
+
+So much of the excess is probably a commit's thread that waits behind a running one, such as the verification of 96 index pages in one piece.
+Neither is adopted yet. Both can slow a cycle on a node without spare cores, where a late cycle fills the pool, and that was not measured. Run the row `overload` with them first.

@@ -21,9 +21,9 @@ Blocks compress to about 90 bytes. All five nodes and 624 commits/s shared four 
 
 | Goal | Verdict | Figure |
 | --- | --- | --- |
-| Restart or crash: 1.5x at ten times the size | **Missed** | 1.7x and 2.1x. With missed writes 1.0x, and with a missed sweep 1.3x. |
-| Its bytes in proportion to what was missed | **Missed** | 0.2, 0.6 to 1.5, and 1.7 to 2.7 GB; see below |
-| Several crashes: the same | **Missed** | 1.6x and 1.7x |
+| Restart or crash: 1.5x at ten times the size | Met up to 20 million; **missed** on a full node, extrapolated | [1.0x to 1.3x](#why-a-restart-grew) from 2 to 20 million. With missed writes 1.0x, and with a missed sweep 1.3x. |
+| Its bytes in proportion to what was missed | **Missed** | 0.06 GB at 2 million, and 0.14 to 0.19 at 20; the filters remain |
+| Several crashes: the same | Met for all nodes; three were not measured again | 0.9x from 2 to 20 million |
 | Several crashes: 3x one | Met from 30 million | 2.6x to 2.9x there, and 1.6x to 1.8x at 61. At 3 million 3.2x to 3.8x. |
 | A further crash adds only its own cost | Met | [At 1 and 10 million](cost-of-restarts.md); not repeated |
 | A power loss with a destroyed node | Met | 7,499 lookups among a million blocks, and healthy after the 23 s of its repair; [design](continuous-owners.md) |
@@ -34,20 +34,43 @@ Blocks compress to about 90 bytes. All five nodes and 624 commits/s shared four 
 | GC takes 5% of CPU and disk reads | Met, extrapolated | 2 µs and 120 bytes per copy. A daily cycle takes 0.8% of four cores and 2 MB/s. |
 | A cycle in 1 h | **Missed** under load, extrapolated | 90 to 105 minutes, mostly at the least rate. Idle it was [55](collection-cost.md). Failures during it ran only [in simulated time](resumed-cycles.md). |
 | A scrub's count in twice that | Not measured uncached | 1.7x to 2x [with cached indexes](cost-of-restarts.md#result) |
-| Commit p99 beside other work: 1.2x | Met for a scrub; otherwise **missed** or within the noise | Scrub 1.1x, compaction 1.2x, mark on tmpfs 2.2x, repair 1.75x, move 35x; [method and causes](background-work.md#a-budget-for-repair-and-maintenance) |
+| Commit p99 beside other work: 1.2x | Met for a scrub; otherwise **missed** or within the noise | [Scrub 1.1x and compaction 1.2x](background-work.md#a-budget-for-repair-and-maintenance); [mark on tmpfs 2.3x, repair 1.4x to 1.75x, move about 2x](paced-reads.md) |
 | Repair of 5 TB in 20 minutes | Not measured | It needs 34 MB/s per node. An empty node received about 60 beside commits; the least rate is 17. |
 | Filling a node at its link's or disk's limit | Not measured again | 145 MB/s on three shared cores |
 | A lost zone | Met | Three of nine nodes killed and declared destroyed: no commit failed, and healthy after 15 s and 606,000 copies |
 | 100 times the history: 1.5x | Met, except that the periodic trim is not measured | 8,192 blocks: read p99 0.88x, attach 1.05x, restore 1.03x, an expiry 1.07x |
 | Memory: 1 GiB and 2 bytes per copy | Met | 829 of 1,140 MiB |
 | Group restore of 4,000 volumes in 20 s | **Missed** on four cores | 88 s to the first read, with all volumes attached. It took 80 ms of CPU time per volume, so 20 s needs 16 cores. An earlier attempt was stopped after a minute. |
-| Rolling upgrade in 1 h | Met by racks, extrapolated | 40 minutes for 20 racks. One node at a time would take 13 hours. |
+| Rolling upgrade in 1 h | Met by racks, extrapolated | 17 minutes for 20 racks. One node at a time would take over 5 hours. |
+
+## Why a restart grew
+
+A temporary build logged each phase, each window of a catch-up, and the bytes of index reads and gets by call stack, with 20 million copies on the restarted node.
+**The guess was failed catch-ups. It was wrong:** no window failed in a plain restart or crash.
+
+| Cause | Bytes | Change |
+| --- | --- | --- |
+| The restarted node happened to coordinate the findings. Each change of that role made all nodes analyze all timelines again, with foreground gets. | Nearly all of the 0.3 GB that the nodes sent | Each node keeps the results that it has computed. |
+| Comparisons and handoffs scanned a spare's partitions, whose index has every copy that was dropped since the last merge. | 10 to 25 MB/s per spare, to list about ten copies per partition | They are listed from the recent changes, if the summaries prove that complete. |
+| The filters | 36 MB in 0.10 to 0.23 s | None; they are the floor. |
+| Packs were opened one at a time. Small blocks hide that: 210 packs took 5 to 12 ms, but 5 TB have 20,000. | Two disk reads per pack | 32 at once. Only counted in a test. |
+
+`benchmarks/scale/events --nodes 5 --zones 3 --sizes 1.2,12 --uncached` on a quiet machine with 32 cores, once per build, with all changes together. Both builds follow a completed collection.
+
+| Event: seconds; GB read; commit p99 in ms | Before, 2 million | Before, 20 million | After, 2 million | After, 20 million |
+| --- | --- | --- | --- | --- |
+| Restart, twice | 1.2, 0.8; 0.20, 0.14; 29, 16 | 1.4, 1.0; 0.73, 0.45; 235, 208 | 0.8, 0.8; 0.06, 0.06; 5, 7 | 0.8, 0.9; 0.19, 0.15; 13, 7 |
+| Crash, twice | 0.8, 0.8; 0.12, 0.13; 22, 22 | 0.6, 0.9; 0.37, 0.40; 5, 166 | 0.7, 0.9; 0.05, 0.06; 4, 6 | 0.9, 0.9; 0.14, 0.14; 6, 5 |
+| All crash | 16.7; 9.3; 65, probably a full walk | 2.0; 1.4; 147 | 1.6; 0.8; 5 | 1.5; 1.1; 3 |
+
+With 32 cores the extra work had cost commit latency rather than time. On four shared cores at 20 million, a restart or crash took 2.8 to 6.2 s before, and 1.6 to 2.5 s after.
 
 ## Where the misses come from
 
-**A restart still grows with the store.** With cached indexes it [did not](cost-of-restarts.md#result) between 1 and 10 million. The floor is the filters, 1.8 bytes per copy: 0.11 GB at 61 million, and
-2.3 GB on a full node. The rest was **not traced**. The nodes also wrote 0.3 to 0.7 GB, mostly to sockets, which suggests that some catch-ups fail and their buckets are listed.
-Continued linearly, a full node needs 90 s, and a power loss 130 s, where the previous release needed minutes and 12 hours. The next step is to log the outcome of each window in a plain crash at this size.
+**A start reads all filters,** 1.8 bytes per copy: 2.3 GB on a full node, or 7 to 15 s at the rate above (extrapolated). Loading them on first use would gain little, because the missed writes touch every segment.
+Smaller filters would cost every put more disk reads. After a power loss the findings are still computed again, once per volume.
+
+**One cold start compared most partitions bucket by bucket,** because one owner had about 15 older blocks in each that the others lacked. It did not recur. The likely cause is a kill during a sweep, whose [summary](missed-sweeps.md) is recorded only at its end.
 
 **Several crashes** are three to five starts on the same four cores, an election, and a walk. Each also brings back the blocks that spares had dropped since their last checkpoint, and they are offered again:
 35,000 on each of two nodes, in every repetition. That is bounded by the 131,072 changes of a checkpoint.
@@ -57,4 +80,4 @@ Continued linearly, a full node needs 90 s, and a power loss 130 s, where the pr
 ## A mistake
 
 The first cluster of 30 million was lost to a change of `--capacity` at a cold start. The nodes registered one by one, so three tables followed within a second and moved a large part of the partitions,
-although the final weights were equal again. After 13 minutes and 49 million copies it had not ended. Waiting for the other nodes before a table that only changes weights would prevent that; it was not built.
+although the final weights were equal again. After 13 minutes and 49 million copies it had not ended. A table that only changes capacities now waits 10 s, or up to 5 minutes while a node is down.
