@@ -34,3 +34,13 @@ A promotion also syncs a handover record and its directory on five nodes. The fi
 - **Fewer transactions in a restore.** Four are for its two pins, and one for its pending timestamp. That orders it with readers, and was left alone.
 
 **Wrong guess.** Each restore fetched and decoded all names of its plan three times. That is quadratic, but was within the noise at 1,500 volumes.
+
+## Times
+
+4,000 volumes on a machine with 32 cores and one disk, which two clusters of five nodes shared. The times are from the log, to a second.
+
+| Code | Promotion | First writes | Group restore | First reads |
+| --- | --- | --- | --- | --- |
+| The chosen changes, and merged commits | 8 s | 7 s | 15 s | Over 2 s; the run's timeout ended it |
+
+Two other runs met an overloaded host, and timed out during their promotions. So the earlier code has no time on that machine.
