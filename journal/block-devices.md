@@ -79,8 +79,8 @@ and I/O resumed within a second of the kernel's "reconnected socket". Five nodes
 9 s passed until the node was ready, and 13 s until it had recovered the log and reconnected. In two profiled restarts it was 77% and 93% busy, with SHA-256 and TLS in software.
 With the other nodes outside the guest, `systemctl restart` took 5 to 8 s until I/O had resumed and the cluster was healthy, with either driver.
 
-The guest has no CPU to spare. In one run each, 0.2 and its successor used 62% and 61% of it when idle, and took 18 and 21 s from a node's crash to the next write. TLS handshakes were 27% of a surviving node's time.
-While compilers shared the four host cores, the catalog needed three minutes to readmit a crashed node, and the resize test timed out. With idle cores, its twelve crashes took under 35 s each.
+The guest has no CPU to spare. In one run each, 0.2 and its successor used 61% of it when idle, and took 18 and 21 s from a node's crash to the next write. TLS handshakes were 27% of a surviving node's time.
+While compilers shared the four host cores, the catalog needed three minutes to readmit a crashed node, and the resize test timed out. With idle cores, its twelve crashes took about 30 s each.
 `-cpu max` and `mitigations=off` gained nothing.
 
 ## A crash during a resize on kernel NBD
