@@ -66,7 +66,7 @@ That trial also yielded in large log batches, which made them 12% slower at 5x. 
 
 ## Destage and the commit tail
 
-On the quiet machine, in runs of 10 to 15 s, with destage stopped entirely as the bound of any policy:
+On a quiet machine, in runs of 10 to 15 s, with destage stopped entirely as the bound of any policy:
 
 | Commit p99, µs | As it is | No destage | Pack writes of 64 KiB | Of 1.5 MiB |
 | --- | --- | --- | --- | --- |
@@ -82,12 +82,12 @@ A steady 10x for 42 s had a p99 of 45 to 150 ms, although runs of 12 s had 7. Wi
 cost 215. Its slow commits then extended the deferral. Commits that are still slow 3 s into a deferral now end it, and count as noise at once.
 After 1 s, the model of a slow disk still had the earlier puts in its queue, and resumed too early.
 
-That was not the whole cause. On the quiet machine, 45 s of 10x had a p99 of 45 ms with this change, and 35 ms with no deferral at all, which stayed at 6 to 10 ms for 38 s.
+That was not the whole cause. On a quiet machine, 45 s of 10x had a p99 of 45 ms with this change, and 35 ms with no deferral at all, which stayed at 6 to 10 ms for 38 s.
 The device itself slows after about 10 GB. In both runs the worst seconds also had 160 to 220 MiB of maintenance, probably merges of the hash index, which was not traced.
 
 ## Result
 
-The quiet machine, single runs of 6 and 12 s, in µs. The goal of 100 MiB/s is missed, and that of twice the p99 is met.
+A quiet machine, single runs of 6 and 12 s, in µs. The goal of 100 MiB/s is missed, and that of twice the p99 is met.
 
 | Beside | MiB/s | p50 | p99 |
 | --- | --- | --- | --- |
@@ -109,7 +109,7 @@ Larger pack writes save 0.7 ms of that, but had a worse p99 at 10x. Verifying a 
 
 The commits' p99 beside them was 1.3 to 2.8 times its own. A volume with commits of its own still never yields, which includes the last two jobs for much of their time. Their times alone were of a first execution, which also sets hint bits and creates WAL files, so [their true ratios](bulk-and-read-goals.md) are worse.
 
-The databases alone, on the quiet machine with 32 MiB, in one run of 3 s each, relative to 0.2 (`947b04c`). The goals are 1.5 and 0.5:
+The databases alone, on a quiet machine with 32 MiB, in one run of 3 s each, relative to 0.2 (`947b04c`). The goals are 1.5 and 0.5:
 
 | Database | Rate | Its p99 | p99 at the fixed rate |
 | --- | --- | --- | --- |
@@ -122,7 +122,7 @@ rate the same on four cores (214 and 266 against 256 and 214), but halved the p9
 
 ## Open: capped disks are worse than in the release
 
-The run of 10 s above hid a regression. `benchmarks/peak --rows capped --duration 30s` on the quiet machine, in two series of three alternating runs:
+The run of 10 s above hid a regression. `benchmarks/peak --rows capped --duration 30s` on a quiet machine, in two series of three alternating runs:
 
 | Commit | p50, ms | p99, ms |
 | --- | --- | --- |

@@ -65,7 +65,7 @@ The commit p99 is 1.4 times that without standbys, and the goal is 1.15. The poo
 What remains is the catalog's commits on the same disk, and the reads for the standby, which the source serves as urgent work at the rate of the link.
 A run that paced those reads, and one that omitted them, met an overloaded host and showed nothing.
 
-A later series on the quiet machine had one run of 20 s for each row, so its differences are within the noise. It has the grouped heads, and suggests that the pulls cost more than the publishes.
+A later series on a quiet machine had one run of 20 s for each row, so its differences are within the noise. It has the grouped heads, and suggests that the pulls cost more than the publishes.
 
 | 100 volumes | Commit p50, µs | p99 | Source's cores | Lag p99 |
 | --- | --- | --- | --- | --- |
