@@ -21,7 +21,21 @@ Commit p99 in ms, one run per figure:
 | None | 4,948; 5,439 | 103 to 725, earlier |
 | 1 | 3,326 | |
 | 1 and 2 | 43 | 20; 23 |
-| All | | 5.1 |
+| All | | 5.1; 9.2 with 3% steal time |
 | `947b04c` | 10 | 5.8 to 36, earlier |
 
 The price of the first: commits that are slow for an unrelated reason defer destage until the reference has learned them, which takes 27 s in the model instead of 3. The floors still bound the tails.
+
+A stop of all nodes for 120 ms at 5x deferred destage for about 12 s on two nodes, which then recovered; that run had only the first two fixes. Without a stop, single runs of 15 s on a busy host had a p99 of 7.3 ms against 5.4 before at 5x, and 8.1 against 10.4 at 10x.
+
+## A cap that outlasts the deferral
+
+With `--duration 90s` the cap lasts 37 s. The tails reach their age limit, the floors resume destage, and the demand exceeds the cap whatever the scheduler does.
+One run of each build, at the same time on one machine with 4% steal time:
+
+| Build | Highest commit p99 of one second, ms | Light volumes' p50 and p99 in the whole run, ms |
+| --- | --- | --- |
+| `947b04c` | 16,450 | 22; 2,392 |
+| With the fixes | 10,224 | 5.1; 230 |
+
+Both recovered within two seconds of the end of the cap. Slowing only the heavy volumes is [an open problem](overloaded-disks.md).

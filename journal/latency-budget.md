@@ -120,7 +120,7 @@ The databases alone, on a quiet machine with 32 MiB, in one run of 3 s each, rel
 The scheduler hardly delays them: their writes waited 0.24 and 0.07 s in whole runs of PostgreSQL and MariaDB. Logging MariaDB's deep queues instead of putting them directly left its
 rate the same on four cores (214 and 266 against 256 and 214), but halved the p99 at a fixed rate (67 and 57 ms against 95 and 156). [A quiet machine confirmed that](database-latency.md#mariadb).
 
-## Open: capped disks are worse than in the release
+## Capped disks were worse than in the release
 
 The run of 10 s above hid a regression. `benchmarks/peak --rows capped --duration 30s` on a quiet machine, in two series of three alternating runs:
 
@@ -130,5 +130,4 @@ The run of 10 s above hid a regression. `benchmarks/peak --rows capped --duratio
 | `f3b5bc48`, with this budget | 111 to 249 | 3,768, 5,276, 5,014 |
 | `a3d63112`, also with [a log that does not grow](log-turnover.md) | 0.9 to 1.3 | 243, 725, 103; 367, 440, 565 |
 
-The cause is not traced. The release paused destage for up to 30 s after a stall, which covers this whole row, and the budget replaced that pause.
-The next step is to record the shared rate, the floors and the log's growth for each second of the cap.
+[It had three causes](capped-disks.md), one of them the rule that ended a deferral after 3 s.

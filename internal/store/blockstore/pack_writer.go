@@ -59,12 +59,20 @@ func (w *packWriter) endDirectWrites() {
 	}
 }
 
+// selectWriteSize keeps a window of bulk writes whole. Its parts would delay the commits as much, and the next window longer. See journal/bulk-window.md.
+func selectWriteSize(scheduler *scheduling.Scheduler) int {
+	switch {
+	case !scheduler.HasCommits():
+		return maxUnsharedWriteSize
+	case scheduler.HasBulkWrites():
+		return scheduling.BulkWindowBytes
+	}
+	return maxWriteSize
+}
+
 // writeGroup writes and syncs the records of group, which have size bytes.
 func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
-	writeSize := maxUnsharedWriteSize
-	if w.set.config.Scheduler.HasCommits() {
-		writeSize = maxWriteSize
-	}
+	writeSize := selectWriteSize(w.set.config.Scheduler)
 	memory := fileio.GetDirectBuffer(fileio.Alignment + fileHeaderSize + min(int(size), writeSize+recordHeaderSize+maxPayloadSize))
 	defer memory.Release()
 	// An address in pending has the alignment of its offset in the pack.

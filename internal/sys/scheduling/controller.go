@@ -110,6 +110,10 @@ func (c *controller) isIdle(now time.Time) bool { return now.Sub(c.lastRequestTi
 
 func (c *controller) hasCommits(now time.Time) bool { return now.Sub(c.lastCommitTime) < idleTimeout }
 
+func (c *controller) hasBulkWrites(now time.Time) bool {
+	return now.Sub(c.lastBulkGrantTime) < idleTimeout
+}
+
 func (c *controller) isCongested(now time.Time) bool {
 	return c.hasCommits(now) && (c.burst.isActive() || c.hasSlowCommits)
 }
@@ -120,7 +124,7 @@ func (c *controller) defersDestage(now time.Time) bool {
 }
 
 func (c *controller) selectBudget(now time.Time) budgetKind {
-	if now.Sub(c.lastBulkGrantTime) < idleTimeout {
+	if c.hasBulkWrites(now) {
 		return budgetBulk
 	}
 	if now.Sub(c.lastMaintenanceGrantTime) < idleTimeout {

@@ -119,6 +119,11 @@ func (s *Scheduler) IsIdle() bool { return s == nil || s.queryController((*contr
 // HasCommits reports whether the node has taken part in a commit within idleTimeout.
 func (s *Scheduler) HasCommits() bool { return s != nil && s.queryController((*controller).hasCommits) }
 
+// HasBulkWrites reports whether a bulk write, of this node or a peer, was granted within idleTimeout.
+func (s *Scheduler) HasBulkWrites() bool {
+	return s != nil && s.queryController((*controller).hasBulkWrites)
+}
+
 // IsCongested reports whether the node has a burst, or too many commits of three times the usual tail latency. Optional work is then omitted.
 func (s *Scheduler) IsCongested() bool {
 	return s != nil && s.queryController((*controller).isCongested)

@@ -2,9 +2,12 @@ package datapath
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -32,6 +35,8 @@ const (
 	burstFactor = 4
 	// A group that is not full waits, and grows, while directPipelineDepth puts are in flight.
 	directPipelineDepth = 2
+	// maxHashingPartCount bounds the goroutines that hash one group.
+	maxHashingPartCount = 4
 	// minStagingBytes is the least length of the staged requests at which further ones wait.
 	minStagingBytes = 8 << 20
 	// That length is also at least stagingFactor thresholds, because a put in a large cluster waits for the slowest of all nodes.
@@ -216,19 +221,41 @@ func (s *stager) startOpenGroup() {
 	})
 }
 
-func (s *stager) putGroup(group *directGroup) (references [][][]byte, generation id.Generation, err error) {
-	references = make([][][]byte, len(group.requests))
-	blocks := make([]block.Block, 0, group.byteCount/block.Size)
-	for index, staged := range group.requests {
+// encodeReferences returns the reference records of each request, and the blocks that they name. Parts of a large group are hashed concurrently.
+func (g *directGroup) encodeReferences() (references [][][]byte, _ []block.Block, _ error) {
+	references = make([][][]byte, len(g.requests))
+	var records []*[]byte
+	for index, staged := range g.requests {
 		if staged.buffer == nil {
 			continue
 		}
-		references[index] = make([][]byte, len(staged.payloads))
-		for position, payload := range staged.payloads {
-			if references[index][position], blocks, err = record.EncodeReferences(payload, blocks); err != nil {
-				return nil, 0, err
+		references[index] = slices.Clone(staged.payloads)
+		for position := range staged.payloads {
+			records = append(records, &references[index][position])
+		}
+	}
+	parts := make([][]block.Block, min(max(g.byteCount/scheduling.QuantumBytes, 1), maxHashingPartCount))
+	encodePart := func(index int) (err error) {
+		parts[index] = make([]block.Block, 0, g.byteCount/block.Size/len(parts))
+		for _, payload := range records[index*len(records)/len(parts) : (index+1)*len(records)/len(parts)] {
+			if *payload, parts[index], err = record.EncodeReferences(*payload, parts[index]); err != nil {
+				return err
 			}
 		}
+		return nil
+	}
+	var others errgroup.Group
+	for index := 1; index < len(parts); index++ {
+		others.Go(func() error { return encodePart(index) })
+	}
+	err := errors.Join(encodePart(0), others.Wait())
+	return references, slices.Concat(parts...), err
+}
+
+func (s *stager) putGroup(group *directGroup) (references [][][]byte, generation id.Generation, err error) {
+	references, blocks, err := group.encodeReferences()
+	if err != nil {
+		return nil, 0, err
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.config.Budget.limits.DirectPutTimeout)
 	defer cancel()
