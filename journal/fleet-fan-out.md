@@ -45,7 +45,7 @@ That ran only in tests. A restart or a new table also repeats only the blocks th
 
 A slow sequential reader asked all its peers at once, for up to 12 MiB. Its requests are now spread over a quarter of the time between two prefetches, and a get that needs one sends the rest.
 **The gain is not resolved at 100 nodes.** Commit p99 in quiet seconds that fetched over 100 blocks, against those without background work, was 14.9 and 12.2 ms, then 24 and 26, before; and 19 and 17, then 14.7 and 14.9, after.
-The cost is 2.5 to 2.8 overdue gets a second instead of 0.9, because a lone request is hedged by its own age. It stays because a prefetch has up to four times as many requests at 400 nodes; remove it if a run there shows no gain either.
+The cost is 2.5 to 2.8 overdue gets a second instead of 0.9, because a lone request is hedged by its own age. [At 400 nodes](#prefetches-at-400-nodes) it gains a little.
 
 ## Bulk writes
 
@@ -60,7 +60,7 @@ Ten machines each wrote 512 MiB at a depth of 16 MiB, into an idle cluster of 10
 
 The last four runs had idle clients that pinged the nodes in the background.
 I first blamed the network emulation, which ten nodes refuted. A put is as slow as the slowest of 100 machines, a tenth of which lost half their time to the host.
-The log needs only its three fastest members, and destage has a deeper pipeline. Sending the copies of a slow node to spares, as destage does, was not tried.
+The log needs only its three fastest members, and destage has a deeper pipeline. [At 400 nodes](#bulk-writes-at-400-nodes), neither the log nor spares helped.
 
 ## Smaller costs
 
@@ -81,3 +81,41 @@ No run has compared 400 nodes with 10 on the same machines, and one machine cann
 1. Do commit p99, sequential reads and bulk writes hold at 400 nodes, also through a paused rack, a lost zone and a power loss, with the clients' records checked?
 2. How long do a group restore of 4,000 volumes and one rack's restart take?
 3. Does spreading the prefetches gain anything? Are bulk writes faster through the log, or with a slow node's copies sent to spares?
+
+[The tables](where-the-time-goes.md#400-nodes-and-40-clusters-of-ten) answer the first two.
+
+### Prefetches at 400 nodes
+
+Half of the machines spread their prefetches at any time, and they changed every 10 s. These are a machine's seconds with under 5% steal time; the range is a bootstrap's, of about 90%.
+
+| Commit p99, ms | Spread | Not spread |
+| --- | --- | --- |
+| Seconds that fetched 100 to 1,000 blocks | 12.4 (11.6 to 13.2) | 14.5 (13.4 to 15.4) |
+| The other seconds | 12.3 (11.8 to 12.6) | 13.1 (12.7 to 14.0) |
+| Overdue gets in a second of the first kind | 11.7 | 4.0 |
+
+The gain is 15% in a sixth of those seconds, of which 6% may be noise, by the second row. Over all seconds it is invisible: 49 against 46 ms. It stays, because the run did not show that it gains nothing.
+
+### Bulk writes at 400 nodes
+
+Forty nodes each wrote 512 MiB at a depth of 16 MiB, once for each row. Cells are medians, and the means of the costs.
+
+| Design | MiB/s: acknowledged; published | Put messages | Writer's CPU, s |
+| --- | --- | --- | --- |
+| Direct, in clusters of ten | 112; 107 | 4,700 | 4.2 |
+| Direct (kept) | 43; 41 | 47,000 | 8.6 |
+| Through the log | 48; 30 | 47,000 | 11.7 |
+| Direct, with a slow node's copies sent to spares, 5% of all | 43; 42 | 47,000 | 8.8 |
+
+The rows overlapped by a few seconds, and the slowest of the sequential readers ran into the third. I expected the log to win, as at 100 nodes, and the slowest node to be the limit. Both were wrong: avoiding slow nodes changed nothing.
+All three designs send 4,000 messages a second or fewer, of eight blocks each, which suggests that the writer's cost per message is the limit. That was not isolated.
+Larger messages need a deeper queue, or a placement that keeps a volume's neighboring blocks on few nodes. Neither is a small change, so the goal stays missed.
+
+### Simultaneous commands
+
+By accident, my script started `volume attach` for all 4,000 attached volumes at once, each as a process, and 4,000 more 11 s later. All had the five voters as their endpoints.
+The catalog lost its leader, and on every node at least one command failed at its timeout of a minute. The cluster was healthy again without help. A group restore that began meanwhile took 103 s.
+With 400 commands at a time, the same 4,000 attaches took 6 to 12 s.
+
+The probable cause is by reading only: a client pings a further endpoint every 25 ms, each with a handshake and a linearizable read, and nothing admits fewer of them when the voters are late. Not fixed.
+Such overload also showed when 380 generators detached and deleted 3,800 volumes together. That took 2 s in the clusters of ten, 20 s beside a rack's repair, and 57 s beside the removal of a zone.

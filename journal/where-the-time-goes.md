@@ -92,7 +92,7 @@ The hosts took 19 to 23% of all CPU time, so only ratios mean anything. The limi
 | Read | 4.3, 58; 4.8, 55 | 5.3, 62 | 4.8, 59 |
 
 On 100 machines of two cores, `f3b5bc48` had 4.1 and 41 ms as one cluster, and 4.4 and 45 as ten. In the seconds with under 2% steal time, p99 was 12.6 and 12.0.
-**Up to 100 nodes, the cluster's size does not raise p99.** The differences between the columns are within the hosts' noise. 400 nodes have not been compared in this way.
+**Up to 100 nodes, the cluster's size does not raise p99.** The differences between the columns are within the hosts' noise.
 
 | Phase at 100 nodes, first run | Half of the machines | 90% | The last | 10 nodes, the last |
 | --- | --- | --- | --- | --- |
@@ -127,7 +127,50 @@ On 100 machines of two cores, `f3b5bc48` had 4.1 and 41 ms as one cluster, and 4
 The lost zone's repair had not finished when that run ended, 62 s after the loss and about 30 s after the down timeout.
 Twenty `varve verify` recorders ran through the pause, the power loss and the lost zone. They made 251,625 checks, with clocks assumed within 200 ms, and found no violation.
 
+## 400 nodes and 40 clusters of ten
+
+`ca1ff8c0`, with switches for the [variants](fleet-fan-out.md#questions-for-400-nodes), one run. 200 machines of four cores had two nodes each, and formed first 40 clusters of 10 and then one of 400 in 20 zones, with 4,000 volumes.
+The method is that above; the measurements lasted 45 and 60 s. Half of the 400 did not spread their prefetches. The limit on the idle machines was 3.7 and 20 ms. No generator had an error or a wrong block.
+
+| At 1x, 83,190 writes/s: p50, p99 in ms | 400 nodes | 40 times 10 | Ratio of p99 |
+| --- | --- | --- | --- |
+| **Commit** | **3.6, 47** | 3.3, 32 | **1.5** |
+| In a machine's seconds with under 2% steal time | 2.7, 12.6 | 2.6, 10.6 | 1.2 |
+| In those with over 10% | 6.1, 79 | 5.6, 52 | 1.5 |
+| The median node's commits | 3.5, 19 | 3.3, 15 | 1.25 |
+| Stage: send to the third acknowledgement | 3.2, 41 | 3.1, 26 | |
+| Within that, a member's write and sync | 0.6, 11 | 0.6, 9 | |
+| Read | 3.1, 43 | 2.8, 28 | 1.5 |
+| Steal time; CPU µs per write | 14%; 1,069 | 11%; 1,048 | |
+
+| Event under that load, without volumes in the affected zone | Commit p99; longest, ms | Duration |
+| --- | --- | --- |
+| Before | 27; 297 | |
+| A rack of 20 paused for 20 s | 37; 348 | |
+| That rack stopped and restarted, 14 s later | 42 to 57; 1,253 | Ready after 2 to 10 s. Partitions to repair: 904 after 18 s, 477 when the load ended after 46 s, and 19 after 65 s, when I stopped looking. |
+| Power loss of all machines | | `healthy` 41 s after the restart |
+| Before the next | 35; 2,589 | |
+| A zone with a voter killed, and declared destroyed 20 s later | 63 to 77; 4,489 | The command took 79 s. After 122 s, one partition of 16,384 was left. I did not see `healthy`. |
+
+Fifteen `varve verify` recorders ran through all four faults. They made 332,887 checks, with clocks assumed within 200 ms, and found no violation.
+About 400 of their 4,000 operator requests exceeded their timeout of 5 s, most of them during the power loss and [while all generators detached](fleet-fan-out.md#simultaneous-commands).
+
+A forced restore of the 4,000 attached, idle volumes took 35 s. Attaching all and reading a block of each took another 8 s on the median node and 11 s on the last, one command at a time per node.
+Each volume had the block written before the instant, and not the one written after it.
+
+| Goal of the fleet | Result | Verdict |
+| --- | --- | --- |
+| Commit p99 at 400 nodes: 1.25x that at 10 | 1.5x; 1.2x in quiet seconds | Missed |
+| Simultaneous bursts on 100 nodes: 3x | 4.3x at `623f27e5`, not repeated. [Ten nodes](separate-machines.md#results) have 2.3 to 2.8x on quiet hosts. | Missed |
+| A paused rack: 1.5x | 1.4x | Met |
+| Sequential reads: 0.9x | 95 against 130 MiB/s, 0.73x. The six slowest of the 40 references were cut off, and count as zero. | Missed |
+| Bulk writes: 0.9x | 43 against 112 MiB/s, 0.38x | Missed |
+| Group restore to the first read: 20 s | 35 s, and 11 s until the last volume's | Missed |
+| Rolling upgrade when full: 1 hour | 20 times 70 s, 30 s for the installation and 20 s for a full node's start: 40 minutes | Met by extrapolation from one rack of nearly empty nodes, whose repair was not seen to end |
+| A move's pause, and its time to 90% of the rate | [Measured separately](move-at-ten-gigabits.md#against-the-goals) | Not measured here |
+
 ## What stands in the way
 
 1. **The hosts.** A commit's p99 is four to five times as high in a machine's seconds with much steal time. A writer cannot hedge around its own machine. Bursts miss their goal on those machines: p99 was 408 ms in such seconds, and 45 in the quiet ones.
-2. **A direct write waits for the slowest node of the cluster.** Each put took 150 to 290 ms at 100 nodes. [fleet-fan-out.md](fleet-fan-out.md#bulk-writes) has three designs.
+2. **A bulk write reaches every node of the cluster.** Each put took 150 to 290 ms at 100 nodes, and at 400 its messages have eight blocks. [fleet-fan-out.md](fleet-fan-out.md#bulk-writes) has the designs tried.
+3. **The voters serve every command.** Thousands at once make the catalog unavailable.
