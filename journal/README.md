@@ -31,6 +31,9 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [One scheduler per node](scheduler.md).
 - [Background work and commit latency](background-work.md). **Partly reversed** by [the budget for slow commits](latency-budget.md).
 - [The shared rate follows a budget for slow commits](latency-budget.md).
+- [Disks that suddenly become slower than the load](capped-disks.md).
+- [Twice the capacity](overloaded-disks.md).
+- [Holders pace the reads of a move](paced-reads.md).
 - [Puts under the scheduler](put-flow-control.md).
 - [What grows with the number of peers](fleet-fan-out.md).
 - [One memory budget per node](memory-budget.md).
@@ -45,6 +48,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Review of direct writes](direct-writes-review.md).
 - [Write once](write-once.md).
 - [The cost of a bulk byte](bulk-cost.md).
+- [The steps of one bulk window](bulk-window.md).
 - [Read path: roofline, direct first misses and readahead](read-path.md).
 - [One read path](one-read-path.md).
 - [The latency of a confirmed read](confirmed-read-latency.md).
@@ -139,6 +143,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [The chart on failing machines](helm-machines.md).
 - [Client failover](client-failover.md).
 - [Repeated commands and local times](repeated-commands.md).
+- [Commands on many volumes run more of them at once](commands-on-many-volumes.md).
 - [Credentials, revocation and the audit log](credentials.md).
 - [A lock is a field of the retention clock](cluster-lock.md).
 - [Operations: audit log, snapshot deletion, health metrics, packaging](operations.md).
