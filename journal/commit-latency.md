@@ -103,6 +103,77 @@ Options after that trace, at 5x in turns of 250 ms. The host took 0.6 and 1% of 
 | Time slices of 3 ms; of 100 µs | 1,282; 3,583 and 1,244; 3,341 | |
 | `GOGC=1000` | 1,238; 3,213 | |
 
+## Many factors in one run
+
+Taking turns could not resolve less than 10% of p99. So a throwaway build chose each of up to 13 switches at random for every 100 ms, by a hash of the wall clock, and a regression estimated each one's effect on the
+logarithms of a slice's p50, p99 and CPU time. Its standard error is 2 to 3% after 40 to 50 s, and was 6% in the one run on a busy host (\*). It misses interactions, and rare stalls, because it clips the worst 5% of the slices.
+Cells are percent on p50, p99 and CPU time. The separate machines were ten with four cores, a round trip of 2 ms, and 30% of their time idle.
+
+| Switch | 5x | 10x | 10x, separate | Decision |
+| --- | --- | --- | --- | --- |
+| [Whole pages](log-files.md#padding) in the log | -10, -9, -1\* | -8, -6, -2 | | **Adopted** |
+| [Twelve rounds](log-rounds.md#rounds) | -1, -2, 0; -9, -11, 0\* | -4, -3, +3; -3, -2, -3 | -14, -8, +1 | **Adopted** as eight |
+| No polling under load | +38, +15, -38 | +19, +8, -18 | | Polling stays |
+| Polling for 150 µs | +11, +1, -18\* | +15, +10, -6 | | |
+| Polling for 2 ms, and at lighter loads | -4, -5, +1 | +5, +5, +4 | | |
+| Four copies of small batches | -2, -4, +5; -11, -9, +5\* | -3, -3, +4; -1, 0, +2 | -11, -9, +2 | Left to `--log-send-count 4`: it adds 6 to 9% of disk bytes, and its effect on the capacity is unknown. |
+| Four copies of bulk batches | +2, +6, +3 | +3, +2, +4 | | |
+| No local copy of small batches | +5, +5, +5 | +8, +3, +3 | | |
+| One small group in flight | -5, -11, +3\* | +1, -3, +3 | +2, +1, 0 | |
+| Four small groups | -1, +3, +2 | +6, +9, +2 | | |
+| One bulk group in flight | 0, +2, 0\* | +1, +12, 0 | -3, -3, -1 | |
+| Bulk groups in serial writes of 64 KiB | -2, +4, +1\* | -4, +9, -1 | | |
+| Pack writes of 68 KiB | +8, +7, +2\* | +10, +3, +2 | | |
+| A pause after each pack write, as long as that | +1, -3, -1\* | -4, -8, -1 | | It moved 5% of the bytes to other slices, and would halve the pool's rate. |
+| Batches up to 130 KiB on the event loop | -3, -2, -2 | +3, -1, -1 | 0, +1, 0 | |
+| Batches of at most 36 KiB | 0, -2, -2 | -1, -1, -1 | | |
+| 140 KiB encrypted on the loop | +1, +1, -3 | +2, +1, -2 | | |
+| Takeover after 1.5 ms | +3, +4, +4 | +1, 0, 0 | | |
+| No `sched_yield` in background work | +5, +7, -2 | +2, +2, -2 | | |
+| Each thread confined to two or five random cores | -6, -5, -1 | | | A whole run with five had the same median p99 of its slices as one without. |
+| No thread on the core of the disk's interrupt | -2, -4, 0\* | -1, -2, 0 | | |
+
+### What remains of p99 at 5x
+
+p50, p90 and p99 in µs, in one run of 15 s on a quiet host, before the two changes:
+
+| Stage | Small batches | Bulk batches |
+| --- | --- | --- |
+| Generator, until its send | 75, 215, 585 | 255, 455, 965 |
+| Wait for a round or the bulk window | 5, 5, 595 | 105, 385, 4,135 |
+| To a member | 55, 165, 505 | 515, 975, 2,235 |
+| A member's write and sync | 365, 725, 1,405 | 775, 1,395, 2,465 |
+| The same with its queue | 415, 895, 1,855 | 805, 1,445, 2,555 |
+| Its reply | 25, 135, 435 | 35, 215, 525 |
+| Send to third reply | 655, 1,345, 2,485 | 1,655, 2,775, 4,025 |
+| **Whole request** | **935, 1,835, 3,415** | 2,425, 3,315, 5,005 |
+
+The goal of 1.9 ms is the p99 of one member's queue and sync, and a commit needs the slowest of three.
+
+After the two changes, a run of 22 s had a p50 of 827 µs and a p99 of 3,133. Its commits by the work of any node that overlapped their first 0.7 ms:
+
+| Work | Share of the commits | Of the slowest 1% | p50, p99 |
+| --- | --- | --- | --- |
+| A pack's write and sync | 25% | 49% | 1,128, 3,617 |
+| A bulk group up to 200 KiB; a larger one | 10%; 3% | 36%; 15% | 1,289, 4,463; 1,380, 4,664 |
+| The last 5 ms of a cycle of Go's collector | 1% | 11% | 1,615, 5,490 |
+| **None of these, and no put, publish or preparation of a log file** | 45% | 15% | **705, 2,100** |
+
+So even the undisturbed commits miss the goal, and removing any one cause would leave at least 2,740 µs.
+
+The adopted forms were measured again, with standard errors of 3 to 5%. Sectors then cost only 5 and 1% of p50 and p99 at 5x, 2 and -1% at 10x, and 3 and 5% at depth 1, so the gain of pages is probably smaller than in the table.
+Three rounds cost -5 and -3% at 5x on a busy host, and 2 and 9% at 10x. With both changes, capped disks had a p99 of 2.9 and 3.1 ms against 3.8, and depth 128 had 44,700 writes/s against 39,800, in single runs of 2 s.
+Two more switches were not adopted. Leaving the loop before the encoding of 1 MiB added 5 to 7% to p99. Polling for 2 ms only under load took 9 and 6% off p99, for 8% more CPU time at 5x; it had lost at 10x before, and deserves another run.
+
+### CPU time
+
+At 10x the loops' polling is a fifth of 560 µs per write. On five saturated cores with tmpfs, where nothing polls, a write takes 330 µs: 28% system calls, 9% copies, 9% SHA-256, 7% AES-GCM, 5% allocation, and no other function above 2%.
+Half of the release's 415 would need fewer than three log copies and three pool copies over TLS. Profile-guided optimization gained nothing there: 318 to 343 µs against 310 to 343, in four alternating runs on a busy machine.
+
+### Depth 1
+
+One run of 12 s had a p50 of 403 µs and a p99 of 897. Pack writes overlapped 4% of the commits and two thirds of the slowest 1%. Commits that overlapped no background work had 399 and 689, of which a member's sync is 225 and 535.
+
 ## Two paused members
 
 A hedge went to one spare. If that one had stopped too, the commit waited for a second hedge delay: 13.5 ms in simulated time. A hedge around a silent member now goes to both spares, and takes under 11.
@@ -122,5 +193,6 @@ With two nodes paused at 10x, one run of 14 s each, the longest commit took 25.9
 
 - That Go's collector matters. It overlapped 2 to 7% of the slow commits, and `GOGC=1000` changed nothing beyond the noise.
 - That the filler of a growing log sets p99 at 5x. It overlaps 2% of the syncs, which then take 425 instead of 315 µs. At 20x they take 1,461 instead of 434.
+- That waiting for a core could be removed by spreading the threads, or that smaller large writes would let commits pass. Each gained at most 5%, and the second delays the writing volume's own commits.
 - That BBR's pacing delays large batches. Reno gave the same times.
 - That a loop can poll without `sched_yield`. It delays the kernel worker that completes a synced write, and the threads that were woken on its core: p99 rose from 5.3 to 9.2 ms.

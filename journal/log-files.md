@@ -72,7 +72,7 @@ still writes both pages, and may have to read one first. No such slow disk was a
 The space in the file is not saved.
 
 That choice tolerated sectors that were a quarter slower, and I took less for harmless. On a virtual disk that reports physical sectors of 4 KiB, a lone synced write takes 68 µs with 4,608 bytes and 65 with 8,192.
-But when five nodes shared it, [whole pages](commit-latency.md#many-factors-in-one-run) lowered the commits' p50 and p99 by 10 and 9% at 5x, and by 8 and 6% at 10x, for 7 to 9% more disk bytes.
+But when five nodes shared it, [whole pages](commit-latency.md#many-factors-in-one-run) lowered the commits' p50 and p99 by 10 and 9% at 5x, and by 8 and 6% at 10x, for 7 to 9% more disk bytes. A later series showed only 0 to 5%, and up to a fifth more bytes.
 A [capped disk](capped-disks.md) has no room for those, so a node writes pages, and sectors only while it is congested.
 
 ## Growth under load

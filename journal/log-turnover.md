@@ -54,6 +54,13 @@ where [deferring all of it](scheduler.md) gave 25 ms against 39. That was not me
 The tables above had a limit of 5 s. That made the busiest node heavy at 2.5x, so on disks capped at 20 MiB/s destage resumed after 8 s: p99 was 57 and 330 ms, against 94 without the rule and 17 to 47 with a limit of 3 or 4 s (all but the first on a busy machine).
 What remains there is the first two seconds of the cap, with commits of 40 to 170 ms. [An earlier run](latency-budget.md) had 6.2 and at most 50; shorter batches may be the cause.
 
+## The runs that still miss 10 ms
+
+Three of five runs of 40 to 56 s without steal time had a p99 of 15, 23 and 48 ms, and the others 6 and 7. Each of the three had 4.7 to 9.5 ms in every window of 4 s, except in two adjacent ones that began 32 to 44 s into the run.
+Two were traced in slices of 100 ms. A disk write took 3 to 9 ms instead of 0.15, and the disk served 310 to 440 MiB/s at the onset, where the load needs 450. No log grew, and no index checkpoint or merge had begun.
+Reads rose to about 2,000 a second, and a few discards took 16 and 50 ms in all; neither is excluded as a trigger.
+The time suggests the host's write-back after 30 s, but no run without Varve has reproduced it. Not tried: deferring destage, which is 180 MiB/s, for as long as the preallocated log has room.
+
 ## Beyond a steady 10x
 
 One run each. The host was busy, and took the share of the CPU time in the last column, so these are no limits of the design.
