@@ -199,7 +199,10 @@ func (v *protectedVolume) isSuperseded(record catalog.Volume) bool {
 
 // purgeSupersededVolume leaves those that a standby may still have to read.
 func (v *protectedVolume) purgeSupersededVolume(ctx context.Context, c, _ *cluster) error {
-	if len(v.listOwners()) == 0 {
+	if !slices.ContainsFunc(v.clusters, func(owner *cluster) bool { // An unconfirmed copy may yet be renamed.
+		record, err := owner.getVolumeRecord(v.name)
+		return err == nil && record.Leaving != catalog.UnconfirmedMove
+	}) {
 		return catalog.ErrNotFound
 	}
 	store := catalog.New(c.catalog.store)
