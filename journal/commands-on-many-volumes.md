@@ -37,10 +37,14 @@ A promotion also syncs a handover record and its directory on five nodes. The fi
 
 ## Times
 
-4,000 volumes on a machine with 32 cores and one disk, which two clusters of five nodes shared. The times are from the log, to a second.
+4,000 volumes on a machine with 32 cores and one disk, which two clusters of five nodes shared. Each row is one run, with a killed source.
 
 | Code | Promotion | First writes | Group restore | First reads |
 | --- | --- | --- | --- | --- |
-| The chosen changes, and merged commits | 8 s | 7 s | 15 s | Over 2 s; the run's timeout ended it |
+| The chosen changes | 7.5 s | 8.3 s | 15.5 s | 7.6 s |
+| And merged commits | 8 s | 7 s | 15 s | Over 2 s; the run's timeout ended it |
+
+A promotion thus takes 15.8 s to the last first write, which meets its goal. A group restore takes 23.1 s to the last first read, which misses it.
+The five nodes used 13 cores during the restore. The first writes and reads attach 64 volumes at once.
 
 Two other runs met an overloaded host, and timed out during their promotions. So the earlier code has no time on that machine.

@@ -14,6 +14,8 @@ The repeated promotion gave that state, with the present as its instant, althoug
 | Compare the root | The fence, merges and trims change it. |
 | Store the epoch in the event of the fence | Chosen. An attach, a rollback and a catalog restore all raise it. The standby is then `stopped`, and can still be promoted. |
 
+The price: if both catalogs are restored during an interrupted promotion and the standby loses its data, only the superseded volume remains.
+
 ## Others of the kind
 
 | Case | Effect | Fix |
