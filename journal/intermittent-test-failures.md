@@ -138,3 +138,8 @@ A read of a forced promotion now marks a write only for that lineage and later o
 **Seed 8** reported a refusal from 0.7 to 1.1 s after three voters had resumed from a pause of 0.4 s. The writer had followed the step, wrote once more, and was cut off. Its recovery sees only the last published timestamp, which does not show that,
 so it refuses the unpublished writes. The checker accepted refusals after a step only if that exceeded 2 s. It now also accepts the documented 2 s plus the step after a smaller one.
 A longer unpublished tail is refused whole, which the guarantees now say and the checker still reports. Avoiding that needs the last followed step in the volume's record, which was not built.
+
+## A pool that did not fill in time
+
+`TestRewritingVolumeIsRefusedBeforeOthers` once exceeded its three minutes, in a full run beside other fault campaigns, at a load average of about 300. The writer's dump showed a publish in progress and no blocked write, and collections had just become frequent, as they do before the pool fills.
+The suspect was the [longer congestion](capped-disks.md). But the builds before and after that change took the same time: 7 to 10 s alone, and 56 to 61 s beside eight busy loops per core. So the machine's load is the likely cause, and the test is unchanged.

@@ -80,7 +80,7 @@ One node runs the whole command, 64 volumes at a time, so each volume took 0.9 s
 | Catch-up after an outage | 90% of the link, nothing twice | Met at 100 and 200 Mb/s: [90 to 92%, and 1.01 times the bytes](standby-pacing.md). Not measured after a burst, or with the present batches. |
 | Source's commit p99 | 1.15x | Missed: 1.4x on one machine, and 3.1x on 40, both before the grouped heads. Steal time hid it afterwards. Each head costs a publish, a catalog commit and urgent reads. |
 | Promotion of one volume | 2 s | Met: [0.5 to 1.1 s](switch-over.md) |
-| Promotion of 4,000 | 30 s | Missed: 69 s on four shared cores, and 84 s on 40 busy machines. Not measured on an idle machine. |
+| Promotion of 4,000 | 30 s | Missed then: 69 s on four shared cores, and 84 s on 40 busy machines. [Met later](commands-on-many-volumes.md#times) on an idle machine. |
 | Switch-over | 1 s, no remote read | Met at 256 MiB: [0.34 to 0.51 s](switch-over.md) |
 | Fail-back | 1.2x the difference | Met for 2 MiB of 18 (`TestFailBackSendsOnlyTheDifferenceAndProtectsTheVolumeAgain`) |
 | Move: last write to first | 0.5 s at any size | Met in most [local runs](measurements/moves.md), 0.23 to 0.59 s, and up to a map of 2 TiB. Not measured here. |

@@ -40,8 +40,8 @@ Blocks compress to about 90 bytes. All five nodes and 624 commits/s shared four 
 | A lost zone | Met | Three of nine nodes killed and declared destroyed: no commit failed, and healthy after 15 s and 606,000 copies |
 | 100 times the history: 1.5x | Met, except that the periodic trim is not measured | 8,192 blocks: read p99 0.88x, attach 1.05x, restore 1.03x, an expiry 1.07x |
 | Memory: 1 GiB and 2 bytes per copy | Met | 829 of 1,140 MiB |
-| Group restore of 4,000 volumes in 20 s | **Missed** on four cores | 88 s to the first read, with all volumes attached. It took 80 ms of CPU time per volume, so 20 s needs 16 cores. An earlier attempt was stopped after a minute. |
-| Rolling upgrade in 1 h | Met by racks, extrapolated | 17 minutes for 20 racks. One node at a time would take over 5 hours. |
+| Group restore of 4,000 volumes in 20 s | **Missed** | [23 s](commands-on-many-volumes.md#times) on 32 cores. Earlier code took 88 s on four. |
+| Rolling upgrade in 1 h | Met by racks, extrapolated | [40 minutes](where-the-time-goes.md#400-nodes-and-40-clusters-of-ten) for 20 racks. One node at a time would take over 5 hours. |
 
 ## Why a restart grew
 
