@@ -278,6 +278,25 @@ Most of its runs also overwrote released buffers and reordered commit groups. Al
   The script for kernel NBD after queue tuning has no result: its emulated guest needs an idle machine.
 - Not run: btrfs, power loss on extra disks, clock steps, full pools, long outages, and a rolling upgrade under load.
 
+## The check of release 0.3.0
+
+Another tester who wrote none of the code checked `c3c2d320`, on one machine. No run had a violation. Reading the code behind the log's files, baselines, missed sweeps,
+resumed collections, erasure, disk changes, client-only nodes and standbys found no loss or wrong answer either.
+
+| Campaign | Runs | Acknowledged writes | Checked reads; past states | Faults |
+| --- | --- | --- | --- | --- |
+| Kills, pauses, partitions and 47 old or empty disks, with bulk writers, long tails, client-only nodes, 69 disk changes, 64 moves, 16 promotions and a full pool | 10 | 362,038 | 261,851; 757 | 277 |
+| Rolling upgrade from `947b04c`, with faults between its steps | 2 | 155,738 | 68,781; 176 | 57 |
+| Power loss on volatile ext4 and XFS, also on extra disks and during disk changes | 5 | 68,332 | 21,789; 46 | 614 node power losses |
+| The lock, promotions with catalog restores, schedules, disk changes, and a client-only writer that runs through a catalog restore | 9 | 48,642 | 24,176; 133 images | Not summed |
+| Two disks erased at the first `healthy` after a fault | 1 | 3,415 | Every written range, and a scrub | 15, and 30 disks |
+
+- Two runs of the first row, one of the third and the last used the build with low thresholds, which also preferred unwritten log files.
+- Of 117 scripts for earlier bugs, 112 passed, and none showed its bug. One of them first exceeded a timeout of its setup at a load average of 300 to 500, and passed alone.
+  The other five [cannot be set up any more](replaced-bug-scripts.md); the four edited copies passed.
+- The checker was changed in three places: a promotion counts as a fence, the instants that it refuses are not retained, and the message "no copy is lost" reports no loss.
+- Not run: btrfs, clock steps other than the paused guests of those scripts, outages over 20 s, forced promotions under the recorded load, the race detector, and separate machines.
+
 ## Mistakes in the fixture
 
 - `mount -o loop` inspects every loop device of the machine, and hung for minutes on a FUSE-backed one whose server was paused. The fixture attaches its devices with ioctls.
