@@ -11,7 +11,7 @@ Rates differ by about 10% between such machines, and a p99 by 30% or more. Vitas
 | Measure | `947b04c` | Now | Goal | State |
 | --- | --- | --- | --- | --- |
 | A bulk writer beside 200 commits/s, MiB/s | 50 | 95; 97 to 102 in earlier runs | 100 | Missed narrowly |
-| The p99 of those commits, alone and beside it, ms | 3.4, 8.3 | 2.7, 3.3; earlier 1.6 to 2.2, 2.9 to 4.0 | 2x | Met |
+| The p99 of those commits, alone and beside it, ms | 3.4, 8.3 | 2.7, 3.3; earlier 1.6 to 2.2, 2.9 to 4.0 | 2x | Met here, but [missed in runs of 60 s](bulk-window.md#runs-of-60-s-miss-both-goals) |
 | Both on tmpfs | | 80 MiB/s, of 325 alone at depth 8; p99 1.2, 4.0 | 70%; 2x | Missed |
 | `nbdcopy` alone and beside 50 commits/s, s | | 0.30, 0.82 | 2.5x | Missed: 2.7x |
 | `pg_restore` | | 2.4, 2.8 | 1.3x | Met |

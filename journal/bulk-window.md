@@ -34,3 +34,8 @@ Alternating runs of 8 s on a busier host, on which the commits alone had a p99 o
 | After, on tmpfs | 106 | 3.5 |
 
 The goal for tmpfs, 70% of the 325 MiB/s that depth 8 reaches alone, stays missed: one write in flight would have to take 4.4 ms instead of 9.4. Receipt and encoding, which precede the hashing, were not overlapped.
+
+## Runs of 60 s miss both goals
+
+Three alternating runs of 60 s at `c3c2d320` had 90 to 95 MiB/s, and a commit p99 of 7.7 to 9.1 ms, against 1.8 to 2.0 alone. `947b04c` had 48 to 72 MiB/s at 8.2 to 9.7 ms.
+So the short runs above were too short. The median was only 1.2 ms, and the longest commit 92 to 193 ms. That resembles [the episodes at 10x](commit-latency.md), in which the virtual disk slows after half a minute, but it is not traced.
