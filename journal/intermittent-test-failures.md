@@ -143,3 +143,8 @@ A longer unpublished tail is refused whole, which the guarantees now say and the
 
 `TestRewritingVolumeIsRefusedBeforeOthers` once exceeded its three minutes, in a full run beside other fault campaigns, at a load average of about 300. The writer's dump showed a publish in progress and no blocked write, and collections had just become frequent, as they do before the pool fills.
 The suspect was the [longer congestion](capped-disks.md). But the builds before and after that change took the same time: 7 to 10 s alone, and 56 to 61 s beside eight busy loops per core. So the machine's load is the likely cause, and the test is unchanged.
+
+## A disk without a last copy
+
+`TestLockedClusterGivesUpNoDiskWithALastCopy` once saw the removal succeed. It assumed that one write of 16 MiB leaves some block only on three extra disks, but a node selects the disk for a whole put, and there are few.
+In 80 concurrent runs, 23 removals were accepted, and each of those volumes read back whole without the three disks. So the product was right. The test now publishes 64 parts separately, keeps its assertions, and passed 30 of 30 runs.

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
@@ -178,7 +180,13 @@ func TestLockedClusterGivesUpNoDiskWithALastCopy(t *testing.T) {
 		cluster.Run(t, "node", "add-disk", node, getDisk(node))
 	}
 	content := harness.GenerateBytes(sizeBytes)
-	cluster.CreateAndAttachVolume(t, "database", sizeBytes).WriteBytes(t, 0, content)
+	attachment := cluster.CreateAndAttachVolume(t, "database", sizeBytes)
+	// A node selects the disk for a whole put, so only one put in eight reaches all three extra disks. A snapshot publishes each part.
+	const partBytes = sizeBytes / 64
+	for offset := 0; offset < sizeBytes; offset += partBytes {
+		attachment.WriteBytes(t, block.Offset(offset), content[offset:][:partBytes])
+		cluster.Run(t, "snapshot", "create", "database", "part-"+strconv.Itoa(offset))
+	}
 	cluster.Run(t, "volume", "detach", "database")
 	cluster.Run(t, "cluster", "lock", "--unlock-delay", "1h")
 
