@@ -39,3 +39,16 @@ One run of each build, at the same time on one machine with 4% steal time:
 | With the fixes | 10,224 | 5.1; 230 |
 
 Both recovered within two seconds of the end of the cap. Slowing only the heavy volumes is [an open problem](overloaded-disks.md).
+
+## Repeated runs are still worse than the release
+
+The single runs above were lucky, or a later change undid part of the gain. With the cap of 12.5 s, three runs each, and under 1% steal time:
+
+| Build | Commit p99, ms |
+| --- | --- |
+| `947b04c` | 5.5, 9.4, 6.0 |
+| `c3c2d320`, alternating with it | 58, 90, 81 |
+| On another machine: [pack writes of 1 MiB](bulk-window.md) only without congestion | 5.6, 84, 16 |
+| Never such writes beside commits, alternating with that | 54, 115, 36 |
+
+I suspected those writes, because one takes 50 ms of the cap. The last row refutes that, so nothing changed. The remaining stall is not traced.
