@@ -148,3 +148,9 @@ The suspect was the [longer congestion](capped-disks.md). But the builds before 
 
 `TestLockedClusterGivesUpNoDiskWithALastCopy` once saw the removal succeed. It assumed that one write of 16 MiB leaves some block only on three extra disks, but a node selects the disk for a whole put, and there are few.
 In 80 concurrent runs, 23 removals were accepted, and each of those volumes read back whole without the three disks. So the product was right. The test now publishes 64 parts separately, keeps its assertions, and passed 30 of 30 runs.
+
+## A comparison during a test's sweeps
+
+`TestOwnerThatMissedSweepsIsNeitherScannedNorCopied` failed 29 of 300 runs. Its kill started a comparison of the two other owners, which overlapped the sweeps that followed at the same virtual instant, and copied garbage back.
+The recorded summaries then matched nothing, and the repair compared in full. That loses nothing, and a real kill during a sweep can probably cost the same. The test is about an owner that was down before the sweeps, so it now lets that comparison end first.
+Waiting after the sweeps instead, for the watch of the record, was the wrong guess: 9 of 80 runs failed.

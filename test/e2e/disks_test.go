@@ -181,7 +181,7 @@ func TestLockedClusterGivesUpNoDiskWithALastCopy(t *testing.T) {
 	}
 	content := harness.GenerateBytes(sizeBytes)
 	attachment := cluster.CreateAndAttachVolume(t, "database", sizeBytes)
-	// A node selects the disk for a whole put, so only one put in eight reaches all three extra disks. A snapshot publishes each part.
+	// A node selects the disk for a whole put, so it takes many puts until one reaches all three extra disks. A snapshot publishes each part.
 	const partBytes = sizeBytes / 64
 	for offset := 0; offset < sizeBytes; offset += partBytes {
 		attachment.WriteBytes(t, block.Offset(offset), content[offset:][:partBytes])

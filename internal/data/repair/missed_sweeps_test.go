@@ -3,6 +3,7 @@ package repair
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +43,7 @@ func TestOwnerThatMissedSweepsIsNeitherScannedNorCopied(t *testing.T) {
 		const blockCount = 40_000
 		f, owners, readBytes := newLargeFixture(t, blockCount)
 		disk, garbage, missed := f.killNode(owners[0]), generateShortBlocks(0, 900), generateShortBlocks(blockCount, 20)
+		time.Sleep(2 * time.Second) // The kill makes the other owners compare. That would copy garbage back during the sweeps below.
 		f.storeBlocks(owners[1], missed, 0)
 		f.storeBlocks(owners[2], missed, 0)
 		for cycle := range maxGarbageSummaries {
