@@ -154,3 +154,5 @@ In 80 concurrent runs, 23 removals were accepted, and each of those volumes read
 `TestOwnerThatMissedSweepsIsNeitherScannedNorCopied` failed 29 of 300 runs. Its kill started a comparison of the two other owners, which overlapped the sweeps that followed at the same virtual instant, and copied garbage back.
 The recorded summaries then matched nothing, and the repair compared in full. That loses nothing, and a real kill during a sweep can probably cost the same. The test is about an owner that was down before the sweeps, so it now lets that comparison end first.
 Waiting after the sweeps instead, for the watch of the record, was the wrong guess: 9 of 80 runs failed.
+
+**Still open:** 4 of 300 runs then read 962,560 bytes, against the limit of 960,000. In the traced ones, both other owners compared before the restarted one had caught up, and none compared in full. The limit is unchanged.
