@@ -48,8 +48,8 @@ func (r HashRange) contains(hash block.Hash) bool {
 	return r.First <= GetPrefix(hash) && GetPrefix(hash) <= r.Last
 }
 
-// collectNewest returns the current state of the hashes of about the last count changes in hashRange.
-func (r *recentChanges) collectNewest(hashRange HashRange, count int) (newest map[block.Hash]Entry, hasMore bool) {
+// collectNewest returns the current state of the hashes of about the last count changes in hashRange, and of those of requested that have an older one.
+func (r *recentChanges) collectNewest(hashRange HashRange, count int, requested map[block.Hash]bool) (newest map[block.Hash]Entry, hasMore bool) {
 	newest = map[block.Hash]Entry{}
 	groups := r[hashRange.First>>groupShift : hashRange.Last>>groupShift+1]
 	for _, group := range groups {
@@ -59,8 +59,12 @@ func (r *recentChanges) collectNewest(hashRange HashRange, count int) (newest ma
 				continue
 			}
 			if len(newest) >= limit {
-				hasMore = true
-				break
+				if hasMore = true; len(requested) == 0 {
+					break
+				}
+				if !requested[change.Hash] {
+					continue
+				}
 			}
 			if _, isSuperseded := newest[change.Hash]; !isSuperseded {
 				newest[change.Hash] = change
@@ -80,7 +84,7 @@ type Window struct {
 }
 
 // ReadWindow returns the Window of the last changeCount changes in hashRange and of hashes. Only the
-// present blocks of hashes that are not among those changes cost disk I/O. hashRange must consist of whole buckets.
+// present blocks of hashes that have no remembered change cost disk I/O. hashRange must consist of whole buckets.
 func (s *Store) ReadWindow(hashRange HashRange, changeCount int, hashes []block.Hash) (window Window, err error) {
 	if !hashRange.hasWholeBuckets() {
 		return window, fmt.Errorf("range %#x to %#x is not aligned to the top 16 bits", hashRange.First, hashRange.Last)
@@ -90,7 +94,13 @@ func (s *Store) ReadWindow(hashRange HashRange, changeCount int, hashes []block.
 		return window, err
 	}
 	defer e.release()
-	readChanges := func() { window.Entries, window.HasMore = e.index.recent.collectNewest(hashRange, changeCount) }
+	requested := make(map[block.Hash]bool, len(hashes))
+	for _, hash := range hashes {
+		requested[hash] = true
+	}
+	readChanges := func() {
+		window.Entries, window.HasMore = e.index.recent.collectNewest(hashRange, changeCount, requested)
+	}
 	if window.Others, err = e.index.summarizeBuckets(hashRange, readChanges); err != nil {
 		return window, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
 )
 
@@ -42,6 +43,17 @@ func TestScanRecentFirstEqualsScan(t *testing.T) {
 	}
 }
 
+func countIndexReads(injector *faultInjector) *atomic.Int64 {
+	readCount := new(atomic.Int64)
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
+			readCount.Add(1)
+		}
+		return nil
+	})
+	return readCount
+}
+
 func TestScanRecentFirstReadsNoIndexPageAfterDrops(t *testing.T) {
 	var injector faultInjector
 	store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()))), makeBlocks(0, 1010)
@@ -51,15 +63,36 @@ func TestScanRecentFirstReadsNoIndexPageAfterDrops(t *testing.T) {
 	putBlocks(t, store, blocks[1000:], 1)
 	_, err := store.Summarize(AllHashes)
 	require.NoError(t, err)
-	var readCount atomic.Int64
-	injector.setFunction(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
-			readCount.Add(1)
-		}
-		return nil
-	})
+	readCount := countIndexReads(&injector)
 	require.Len(t, collectScan(t, store.ScanRecentFirst, AllHashes), 10)
 	require.Zero(t, readCount.Load())
 	require.Len(t, collectScan(t, store.Scan, AllHashes), 10)
 	require.Positive(t, readCount.Load())
+}
+
+func TestWindowReadsNoIndexPageForOlderRememberedChanges(t *testing.T) {
+	var injector faultInjector
+	store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()))), makeBlocks(0, 3000)
+	putBlocks(t, store, blocks[:30], 1)
+	dropBlocks(t, store, blocks[:10], 1)
+	putBlocks(t, store, blocks[10:20], 2)
+	putBlocks(t, store, blocks[30:], 1)
+	require.NoError(t, store.engine.checkpoints.writeCheckpoint(t.Context().Err))
+	total, err := store.Summarize(AllHashes)
+	require.NoError(t, err)
+	var hashes []block.Hash
+	expected := map[block.Hash]Entry{}
+	for _, requested := range blocks[:30] {
+		hashes, expected[requested.Hash] = append(hashes, requested.Hash), Entry{Hash: requested.Hash}
+	}
+	for _, hash := range hashes[10:] {
+		expected[hash], err = store.GetEntry(hash)
+		require.NoError(t, err)
+		total.Add(SummarizeEntry(expected[hash]).negate())
+	}
+	readCount := countIndexReads(&injector)
+	window, err := store.ReadWindow(AllHashes, 0, hashes)
+	require.NoError(t, err)
+	require.Zero(t, readCount.Load())
+	require.Equal(t, Window{Entries: expected, Others: total, HasMore: true}, window)
 }
