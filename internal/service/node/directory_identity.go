@@ -30,6 +30,14 @@ var (
 	dataPaths = []string{"log", poolDirectoryName, membershipDirectoryName, catalogDirectoryName + "/replica"}
 )
 
+// listIdentityEntries returns every name that saveIdentity can leave in a directory, also if it is interrupted.
+func listIdentityEntries() (names []string) {
+	for _, name := range identityFileNames {
+		names = append(names, fileio.GetTemporaryPath(name), name)
+	}
+	return names
+}
+
 // directoryIdentity records whose data a directory holds.
 type directoryIdentity struct {
 	// LayoutVersion is the highest cluster version that the directory was used under.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -46,11 +47,11 @@ func (s *directorySet) resolveExtraDisks(flagPaths []string) ([]string, error) {
 		return nil, fmt.Errorf("read the list of added disks: %w", err)
 	}
 	s.flagPaths = flagPaths
-	ignoredCount, paths := len(list.IgnoredFlags), slices.Clone(flagPaths)
+	ignoredCount, paths, hasOutdatedCopy := len(list.IgnoredFlags), slices.Clone(flagPaths), s.hasDifferentDiskLists()
 	list.IgnoredFlags = slices.DeleteFunc(list.IgnoredFlags, func(ignored string) bool { return !containsPath(flagPaths, ignored) })
-	if len(list.IgnoredFlags) < ignoredCount {
+	if len(list.IgnoredFlags) < ignoredCount || hasOutdatedCopy {
 		if err := s.saveDiskList(list); err != nil {
-			s.logger.Warn("cannot update the list of removed disks", "error", err)
+			s.logger.Warn("cannot update the list of added and removed disks", "error", err)
 		}
 	}
 	for _, ignored := range list.IgnoredFlags {
@@ -84,6 +85,13 @@ func (s *directorySet) loadDiskList() (list diskList, _ error) {
 		return diskList{}, errors.Join(failures...)
 	}
 	return list, nil
+}
+
+// hasDifferentDiskLists reports whether both copies are readable and differ, as after a crash in saveDiskList.
+func (s *directorySet) hasDifferentDiskLists() bool {
+	var first, second diskList
+	err := errors.Join(s.openDataFile(diskListFileNames[0]).Load(&first, s.logger), s.openDataFile(diskListFileNames[1]).Load(&second, s.logger))
+	return err == nil && !reflect.DeepEqual(first, second)
 }
 
 // updateDiskList stores that path was added or, unless isAdded, removed.
@@ -152,7 +160,7 @@ func (s *directorySet) releaseDisk(disk *ownedDirectory) error {
 	s.extraDisks = slices.DeleteFunc(s.extraDisks, func(other *ownedDirectory) bool { return other == disk })
 	s.mutex.Unlock()
 	if _, err := disk.fileSystem.Stat(filepath.Join(disk.path, poolDirectoryName)); errors.Is(err, fs.ErrNotExist) {
-		for _, name := range identityFileNames {
+		for _, name := range listIdentityEntries() {
 			_ = disk.fileSystem.Remove(filepath.Join(disk.path, name)) // This node can add the disk again beside them.
 		}
 	}

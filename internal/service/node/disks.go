@@ -114,14 +114,9 @@ func (p *process) addDisk(path string) error {
 	if err := p.checkNewDisk(path); err != nil {
 		return err
 	}
-	lock, err := p.environment.LockDirectory(path)
+	disk, err := p.lockExtraDisk(path)
 	if err != nil {
 		return err
-	}
-	expected := directoryIdentity{Cluster: p.join.Cluster, Issuer: p.credential.Load().identity.Issuer, Node: p.self.Name, IsExtraDisk: true}
-	disk, err := verifyOwner(p.environment.FS, path, expected, p.logger)
-	if disk.unlock = sync.OnceValue(lock.Close); err != nil {
-		return errors.Join(err, disk.unlock())
 	}
 	if err = set.adoptDisk(disk); err == nil && p.environment.FindMountPoint != nil {
 		err = set.recordMountPoint(path, p.environment.FindMountPoint(path))
@@ -140,6 +135,23 @@ func (p *process) addDisk(path string) error {
 	return nil
 }
 
+// lockExtraDisk fails unless the directory path exists, and is unused or an extra disk of this node that no process uses.
+func (p *process) lockExtraDisk(path string) (*ownedDirectory, error) {
+	if _, err := p.environment.FS.Stat(path); err != nil { // LockDirectory would create it.
+		return nil, err
+	}
+	lock, err := p.environment.LockDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	expected := directoryIdentity{Cluster: p.join.Cluster, Issuer: p.credential.Load().identity.Issuer, Node: p.self.Name, IsExtraDisk: true}
+	disk, err := verifyOwner(p.environment.FS, path, expected, p.logger)
+	if disk.unlock = sync.OnceValue(lock.Close); err != nil {
+		return nil, errors.Join(err, disk.unlock())
+	}
+	return disk, nil
+}
+
 func (p *process) checkNewDisk(path string) error {
 	if slices.ContainsFunc(p.directories.listFailures(), func(failure diskFailure) bool { return isSamePath(failure.path, path) }) {
 		return errors.New("the node has started without it; restart the node if it works again, or run `varve node remove-disk --destroyed` first")
@@ -155,7 +167,7 @@ func (p *process) checkNewDisk(path string) error {
 	if err != nil {
 		return fmt.Errorf("%w; mount the disk and create the directory first", err)
 	}
-	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || slices.Contains(identityFileNames, name) }); len(names) > 0 {
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || slices.Contains(listIdentityEntries(), name) }); len(names) > 0 {
 		return fmt.Errorf("it has %q, and must be empty; a disk with this node's data returns by a restart with --extra-disk", slices.Min(names))
 	}
 	if isVolatile(path) && !isVolatile(p.options.DataDirectory) {
@@ -201,10 +213,14 @@ func (p *process) removeDisk(ctx context.Context, path string, isDestroyed bool)
 		set.failures.Store(&remaining)
 		return nil
 	}
-	if wasRemoved, err := set.wasRemoved(path); wasRemoved || err != nil {
-		return err
+	if wasRemoved, err := set.wasRemoved(path); !wasRemoved {
+		return cmp.Or(err, errors.New("the node has no such disk; `varve cluster status` lists its disks"))
 	}
-	return errors.New("the node has no such disk; `varve cluster status` lists its disks")
+	// A crash after the delisting leaves the identity. After an error, the directory is gone or has another owner.
+	if leftover, err := p.lockExtraDisk(path); err == nil {
+		return set.releaseDisk(leftover)
+	}
+	return nil
 }
 
 func describeDisks(disks []blockstore.DiskStatus) (described []*varvev1.DiskStatus) {

@@ -56,9 +56,12 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return content, errors.Join(err, file.Close())
 }
 
+// GetTemporaryPath returns the file that an interrupted ReplaceFile of path can leave, and the next one overwrites.
+func GetTemporaryPath(path string) string { return path + ".tmp" }
+
 // ReplaceFile atomically and durably sets the content of path, with mode 0600. It may modify content.
 func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
-	temporaryPath := path + ".tmp"
+	temporaryPath := GetTemporaryPath(path)
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
