@@ -5,25 +5,16 @@ import (
 	"errors"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 )
 
 var errNoMajority = errors.New("no majority of the voters answers clock probes")
 
-// localReading holds both clocks of this machine at one instant.
-type localReading struct {
-	monotonic clock.Monotonic
-	wall      clock.Timestamp
-}
-
-func (t *Tracker) readLocalClocks() localReading {
-	return localReading{monotonic: t.config.Local.ReadMonotonic(), wall: t.config.Local.ReadWall()}
-}
-
 // SuspectsStep implements clock.Tracker.
 func (t *Tracker) SuspectsStep() bool {
-	confirmed, now := t.confirmedAt.Load(), t.readLocalClocks()
-	return confirmed != nil && (now.wall.Sub(confirmed.wall)-now.monotonic.Sub(confirmed.monotonic)).Abs() >= minStepSize
+	confirmed := t.confirmedAt.Load()
+	return confirmed != nil && readLocalClocks(t.config.Local).measureJump(*confirmed).Abs() >= minStepSize
 }
 
 // ConfirmThrough implements clock.Tracker. It sends nothing if a majority has answered since timestamp.
@@ -51,13 +42,13 @@ func (t *Tracker) ConfirmThrough(ctx context.Context, timestamp clock.Timestamp)
 func (t *Tracker) confirmByMajority(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	start, names := t.readLocalClocks(), t.config.ListVoters()
+	start, names := readLocalClocks(t.config.Local), t.config.ListVoters()
 	agreements := make(chan bool, len(names))
 	for _, name := range names {
 		go func() {
 			sample, err := t.probeVoter(ctx, name, probeMethod)
 			median := t.median.Load()
-			agreements <- err == nil && median != nil && measureStep(median.extrapolateTo(sample.measuredAt), sample.interval) == 0
+			agreements <- err == nil && median != nil && median.agreesWith(name, sample)
 		}()
 	}
 	missingCount := len(names)/2 + 1
@@ -71,4 +62,10 @@ func (t *Tracker) confirmByMajority(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// agreesWith reports whether a new sample of voter shows neither a step nor a short pause.
+func (m *trackedMedian) agreesWith(voter id.Node, sample estimate) bool {
+	change, isKnown := m.witnesses.measureChange(voter, sample, fineResolution)
+	return measureStep(m.extrapolateTo(sample.measuredAt), sample.interval) == 0 && (!isKnown || change.isZero() || !change.isShort())
 }

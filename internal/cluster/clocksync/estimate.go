@@ -14,6 +14,9 @@ const nominalDrift = 15e-6
 // minStepSize is the smallest change of cluster time that counts as a step. Time daemons slew smaller errors.
 const minStepSize = 100 * time.Millisecond
 
+// maxUnlistedStep is minStepSize plus an allowance for the error bounds, which measureStep adds.
+const maxUnlistedStep = 2 * minStepSize
+
 // maxAgreementSkew is the largest difference between two clocks that are both correct.
 const maxAgreementSkew = time.Second
 
@@ -48,11 +51,19 @@ func (e estimate) extrapolateTo(now clock.Monotonic) clock.Interval {
 	}
 }
 
+// includeJump returns bounds that hold both with and without a change by jump.
+func includeJump(bounds clock.Interval, jump time.Duration) clock.Interval {
+	return clock.Interval{Earliest: bounds.Earliest.Add(min(jump, 0)), Latest: bounds.Latest.Add(max(jump, 0))}
+}
+
 // refineWith intersects e with a newer sample, so that a slow round trip does not
 // widen the bounds. If they are disjoint, the remote clock was stepped and the
 // sample replaces e.
 func (e estimate) refineWith(sample estimate) estimate {
 	previous := e.extrapolateTo(sample.measuredAt)
+	if e.hasBootTime && sample.hasBootTime { // A slow sample overlaps the bounds from before a small step.
+		previous = includeJump(previous, sample.bootTime.Sub(e.bootTime))
+	}
 	intersection := clock.Interval{
 		Earliest: max(previous.Earliest, sample.interval.Earliest),
 		Latest:   min(previous.Latest, sample.interval.Latest),

@@ -25,9 +25,10 @@ var probeRequest = []byte{1}
 // registers, because any node can become a voter.
 func RegisterServer(endpoint *transport.Endpoint, local clock.Local) {
 	endpoint.HandleInline(probeMethod, func(_ id.Node, request []byte, responder transport.Responder) {
-		reply := binary.LittleEndian.AppendUint64(make([]byte, 0, 2*timestampSize), uint64(local.ReadWall()))
+		now := readLocalClocks(local)
+		reply := binary.LittleEndian.AppendUint64(make([]byte, 0, 2*timestampSize), uint64(now.wall))
 		if len(request) > 0 {
-			reply = binary.LittleEndian.AppendUint64(reply, uint64(local.ReadMonotonic()))
+			reply = binary.LittleEndian.AppendUint64(reply, uint64(now.monotonic))
 		}
 		responder.Reply(reply)
 	})
@@ -35,11 +36,11 @@ func RegisterServer(endpoint *transport.Endpoint, local clock.Local) {
 
 // handleEstimate answers like a probe, with this node's cluster time instead of its wall clock.
 func (t *Tracker) handleEstimate(_ id.Node, _ []byte, responder transport.Responder) {
-	if t.median.Load() == nil {
+	if !t.IsSynchronized() {
 		responder.Fail(errNoMajority)
 		return
 	}
-	responder.Reply(binary.LittleEndian.AppendUint64(nil, uint64(t.ReadInterval().Midpoint())))
+	responder.Reply(binary.LittleEndian.AppendUint64(nil, uint64(t.readExpectedTime())))
 }
 
 // probeVoter measures one round trip. The voter read its clock at some instant

@@ -4,7 +4,7 @@
 //   - The estimate changes only when a majority of the voters answers. Otherwise the
 //     node keeps its last offset, and the error bound grows with the possible drift.
 //   - After the first synchronization, the node's own wall clock has no influence on the estimate
-//     except as one of the voters.
+//     except as one of the voters. A small jump of it only widens the readings until the next round.
 //   - A step is local if the voters' monotonic clocks show that only this machine's clock has deviated.
 //   - A listed step's window starts no later than the last round that excluded the step.
 package clocksync
@@ -54,6 +54,7 @@ type Tracker struct {
 	config       Config
 	median       atomic.Pointer[trackedMedian]
 	synchronized chan struct{}
+	wakeRound    chan struct{}
 	// confirmedAt is when the last probes that a majority answered were sent.
 	confirmedAt atomic.Pointer[localReading]
 
@@ -71,12 +72,17 @@ type trackedMedian struct {
 	estimate
 
 	steps clock.StepList
+	// roundStart and witnesses are those of the round that measured the estimate.
+	roundStart localReading
+	witnesses  stepWitnesses
 }
 
 // NewTracker returns a tracker that is not yet synchronized.
 func NewTracker(config Config) *Tracker {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	t := &Tracker{config: config, synchronized: make(chan struct{}), roundLock: semaphore.NewWeighted(1), witnesses: stepWitnesses{}}
+	t := &Tracker{
+		config: config, synchronized: make(chan struct{}), wakeRound: make(chan struct{}, 1), roundLock: semaphore.NewWeighted(1), witnesses: stepWitnesses{},
+	}
 	config.Endpoint.HandleInline(estimateMethod, t.handleEstimate)
 	return t
 }
@@ -84,11 +90,25 @@ func NewTracker(config Config) *Tracker {
 // ReadInterval implements clock.Cluster. Before WaitUntilSynchronized has returned,
 // it reports the local wall clock, which must not be used to timestamp writes.
 func (t *Tracker) ReadInterval() clock.Interval {
-	if median := t.median.Load(); median != nil {
-		return median.extrapolateTo(t.config.Local.ReadMonotonic())
+	median, now := t.median.Load(), readLocalClocks(t.config.Local)
+	if median == nil {
+		return clock.Interval{Earliest: now.wall.Add(-unsynchronizedBound), Latest: now.wall.Add(unsynchronizedBound)}
 	}
-	wall := t.config.Local.ReadWall()
-	return clock.Interval{Earliest: wall.Add(-unsynchronizedBound), Latest: wall.Add(unsynchronizedBound)}
+	bounds, jump := median.extrapolateTo(now.monotonic), now.measureJump(median.roundStart)
+	if jump == 0 || jump.Abs() >= maxUnlistedStep {
+		return bounds
+	}
+	// The voters' clocks may have jumped too, by too little for a listed step.
+	notify.Send(t.wakeRound)
+	return includeJump(bounds, jump)
+}
+
+// readExpectedTime is the midpoint of ReadInterval without a jump of the wall clock.
+func (t *Tracker) readExpectedTime() clock.Timestamp {
+	if median := t.median.Load(); median != nil {
+		return median.extrapolateTo(t.config.Local.ReadMonotonic()).Midpoint()
+	}
+	return t.config.Local.ReadWall()
 }
 
 // ListSteps implements clock.Tracker.
@@ -112,8 +132,14 @@ func (t *Tracker) WaitUntilSynchronized(ctx context.Context) error {
 func (t *Tracker) Run(ctx context.Context) {
 	for interval := initialRoundInterval; ; {
 		interval = min(interval, t.runRound(ctx, func() bool { return false }))
-		if retry.Sleep(ctx, interval) != nil {
+		if retry.Sleep(ctx, initialRoundInterval) != nil {
 			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.wakeRound:
+		case <-time.After(interval - initialRoundInterval):
 		}
 		if t.median.Load() != nil {
 			interval *= 2
@@ -135,7 +161,10 @@ func (t *Tracker) runRound(ctx context.Context, isSatisfied func() bool) time.Du
 }
 
 func (t *Tracker) measureMedian(ctx context.Context) {
-	start, names := t.readLocalClocks(), t.config.ListVoters()
+	start, names := readLocalClocks(t.config.Local), t.config.ListVoters()
+	if previous := t.median.Load(); previous != nil && start.measureJump(previous.roundStart) != 0 {
+		clear(t.voters) // The monotonic clock, from which they extrapolate, may be the one that has jumped.
+	}
 	if t.voters = measureAll(ctx, names, t.measureVoter); len(t.voters) <= len(names)/2 {
 		return
 	}
@@ -146,18 +175,23 @@ func (t *Tracker) measureMedian(ctx context.Context) {
 		expected := t.readVotersClusterTime(ctx, estimates)
 		median, _ = computeMedian(estimates, voterCount, expected, t.config.Local.ReadMonotonic())
 	}
-	isNewOffset := t.storeMedian(median, voterCount)
+	tracked := &trackedMedian{estimate: median, roundStart: start}
+	isNewOffset := t.compareWithPrevious(tracked, voterCount)
 	if isNewOffset || isCertain {
 		t.certainAt = start.monotonic
 	}
 	t.witnesses.addRound(t.voters, isNewOffset)
+	tracked.witnesses = maps.Clone(t.witnesses)
+	if t.median.Swap(tracked) == nil {
+		close(t.synchronized)
+	}
 	t.confirmedAt.Store(&start)
 }
 
 // selectMedian is computeMedian with the previous estimate as the expected time. After a pause of this machine, that estimate agrees
 // with the clocks that were paused too, so it first tries the estimate plus the duration of the pause.
 func (t *Tracker) selectMedian(estimates []estimate, voterCount int) (median estimate, isCertain bool) {
-	expected, now := t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic()
+	expected, now := t.readExpectedTime(), t.config.Local.ReadMonotonic()
 	for _, pause := range t.witnesses.listPauses(t.config.Endpoint.GetSelf(), t.voters) {
 		median, isCertain = computeMedian(estimates, voterCount, expected.Add(pause.size), now)
 		if pause.matches(offsetChange{size: median.interval.Midpoint().Sub(expected), margin: minStepSize}) {
@@ -221,53 +255,4 @@ func (t *Tracker) measureVoter(ctx context.Context, voter id.Node) (measured est
 		measured, hasAnswered = measured.refineWith(sample), true
 	}
 	return measured, hasAnswered
-}
-
-// storeMedian reports whether median is the first, or follows a step.
-func (t *Tracker) storeMedian(median estimate, voterCount int) (isNewOffset bool) {
-	previous := t.median.Load()
-	if previous == nil {
-		t.drift.reference = median
-		t.median.Store(&trackedMedian{estimate: median})
-		close(t.synchronized)
-		return true
-	}
-	wasDrifting := t.drift.excess > 0
-	t.drift.observeMedian(median)
-	median.excessDrift = t.drift.excess
-	expected := previous.extrapolateTo(median.measuredAt)
-	step, steps := measureStep(expected, median.interval), previous.steps
-	if step != 0 {
-		steps = t.addSteps(steps, previous.extrapolateTo(t.certainAt).Earliest, expected, median.interval, voterCount)
-	}
-	t.median.Store(&trackedMedian{estimate: median, steps: steps})
-	if t.drift.excess > 0 && !wasDrifting {
-		t.config.Logger.Warn("this machine's clock and cluster time run at different rates, which delays writes; check the time daemons",
-			"parts_per_million", int(t.drift.lastRate*1e6))
-	}
-	return step != 0
-}
-
-// addSteps explains the difference between expected and measured by a local step, one of cluster time, or both.
-func (t *Tracker) addSteps(steps clock.StepList, windowStart clock.Timestamp, expected, measured clock.Interval, voterCount int) clock.StepList {
-	window, size := clock.Interval{Earliest: windowStart, Latest: expected.Latest}, measureStep(expected, measured)
-	self := t.config.Endpoint.GetSelf()
-	isPause := func() bool { return size > 0 && t.witnesses.hasRunMeanwhile(self, t.voters, size) }
-	lag, margin := t.witnesses.measureLocalLag(self, t.voters)
-	if lag == 0 && isPause() && t.witnesses.countSteadyVoters(self, t.voters) <= voterCount/2 {
-		lag = size // The running voters are too few to outnumber the paused ones, but those cannot have held the median.
-	}
-	if lag != 0 {
-		remainder := measureStep(clock.Interval{Earliest: expected.Earliest.Add(lag - margin), Latest: expected.Latest.Add(lag + margin)}, measured)
-		t.config.Logger.Warn("this machine's clock stood still or jumped; a paused virtual machine causes that", "lag", size-remainder)
-		steps = steps.AddLocalStep(window, size-remainder)
-		window.Latest, size = window.Latest.Add(max(size-remainder, 0)), remainder
-	}
-	if size == 0 {
-		return steps
-	}
-	t.config.Logger.Warn("cluster time was stepped; check the voters' clocks", "step", size)
-	steps = steps.AddStep(window, size)
-	steps[len(steps)-1].IsPause = isPause()
-	return steps
 }

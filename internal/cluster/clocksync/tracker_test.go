@@ -172,19 +172,25 @@ func TestCongestionWidensBoundOnlyByDrift(t *testing.T) {
 	})
 }
 
-// pausingClock pauses its process once, between a voter's reply and the next monotonic reading.
+// pausingClock pauses its process once, between the reply of voter and the next monotonic reading.
 type pausingClock struct {
 	simulatedClock
-	hasReplied, hasPaused atomic.Bool
+	voter     replyingClock
+	hasPaused atomic.Bool
 }
 
-func (c *pausingClock) ReadWall() clock.Timestamp {
+type replyingClock struct {
+	simulatedClock
+	hasReplied atomic.Bool
+}
+
+func (c *replyingClock) ReadWall() clock.Timestamp {
 	c.hasReplied.Store(true)
 	return c.simulatedClock.ReadWall()
 }
 
 func (c *pausingClock) ReadMonotonic() clock.Monotonic {
-	if c.hasReplied.Load() && !c.hasPaused.Swap(true) {
+	if c.voter.hasReplied.Load() && !c.hasPaused.Swap(true) {
 		time.Sleep(5 * time.Second)
 	}
 	return c.simulatedClock.ReadMonotonic()
@@ -193,7 +199,7 @@ func (c *pausingClock) ReadMonotonic() clock.Monotonic {
 func TestProbeThatSpansAPauseIsDiscarded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, local := transporttest.NewNetwork(t), &pausingClock{}
-		clocksync.RegisterServer(network.AddEndpoint("voter"), local)
+		clocksync.RegisterServer(network.AddEndpoint("voter"), &local.voter)
 		tracker := clocksync.NewTracker(clocksync.Config{
 			Endpoint: network.AddEndpoint("node"), Local: local, ListVoters: func() []id.Node { return []id.Node{"voter"} },
 		})

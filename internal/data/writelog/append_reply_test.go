@@ -24,14 +24,14 @@ func TestAppendReplyKeepsItsFields(t *testing.T) {
 }
 
 func TestTruncatedAppendReplyConfirmsNoTimestamp(t *testing.T) {
-	client := &Client{clock: clocktest.NewNodeClock(new(clocktest.Shifted), 0)}
-	now := client.clock.ReadInterval()
+	writer := &Writer{client: &Client{clock: clocktest.NewNodeClock(new(clocktest.Shifted), 0)}}
+	now := writer.client.clock.ReadInterval()
 	encoded := appendReply{time: now}.encode()
-	require.NoError(t, client.checkMemberTime(decodeAppendReply(encoded).time, now.Earliest))
+	require.NoError(t, writer.checkMemberTime(decodeAppendReply(encoded).time, now.Earliest))
 	for length := range encoded {
-		require.ErrorIs(t, client.checkMemberTime(decodeAppendReply(encoded[:length]).time, now.Earliest), errClockMismatch, "length %d", length)
+		require.ErrorIs(t, writer.checkMemberTime(decodeAppendReply(encoded[:length]).time, now.Earliest), errClockMismatch, "length %d", length)
 	}
-	require.ErrorIs(t, client.checkMemberTime(decodeAppendReply(bytes.Repeat([]byte{0xff}, 40)).time, now.Earliest), errClockMismatch)
+	require.ErrorIs(t, writer.checkMemberTime(decodeAppendReply(bytes.Repeat([]byte{0xff}, 40)).time, now.Earliest), errClockMismatch)
 }
 
 func TestShortestTurnoverTimeCountsUntilItExpires(t *testing.T) {

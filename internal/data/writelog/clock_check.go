@@ -22,6 +22,10 @@ import (
 const (
 	// maxClockDifference is the accuracy of cluster time, which follows smaller corrections without a step.
 	maxClockDifference = 100 * time.Millisecond
+	// maxUncheckedDifference is the difference that makes a Writer check its clock without delaying the batch, at most once per
+	// minDifferenceInterval. It may have missed a short pause, which a crash before its next publish would leave unrecorded.
+	maxUncheckedDifference = time.Millisecond
+	minDifferenceInterval  = time.Second
 	// minClockCheckInterval bounds the probes that one wrong member causes.
 	minClockCheckInterval = 10 * time.Millisecond
 	// expiredDeadline is before every reading of cluster time.
@@ -63,10 +67,16 @@ func (w *Writer) encodeRequestLocked(sent *batch) appendRequest {
 }
 
 // checkMemberTime returns errClockMismatch unless the member has replied between sentAt and the present.
-func (c *Client) checkMemberTime(memberTime clock.Interval, sentAt clock.Timestamp) error {
-	own := clock.Interval{Earliest: sentAt.Add(-maxClockDifference), Latest: c.clock.ReadInterval().Latest.Add(maxClockDifference)}
-	if !own.Overlaps(memberTime) {
-		return fmt.Errorf("%w: member time %s, expected %s to %s", errClockMismatch, memberTime.Midpoint(), own.Earliest, own.Latest)
+func (w *Writer) checkMemberTime(memberTime clock.Interval, sentAt clock.Timestamp) error {
+	now := w.client.clock.ReadInterval().Latest
+	differsBy := func(limit time.Duration) bool {
+		return !memberTime.Overlaps(clock.Interval{Earliest: sentAt.Add(-limit), Latest: now.Add(limit)})
+	}
+	if differsBy(maxClockDifference) {
+		return fmt.Errorf("%w: member time %s, expected %s to %s", errClockMismatch, memberTime.Midpoint(), sentAt, now)
+	}
+	if differsBy(maxUncheckedDifference) {
+		w.differenceChecks.Do(func() { notify.Send(w.wakeClockCheck) })
 	}
 	return nil
 }

@@ -97,3 +97,29 @@ func TestStallsAndOneWrongMemberNeedNoVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestShortPauseIsCheckedWithoutDelayingAWrite(t *testing.T) {
+	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		writer.writeEach("a")
+		f.getClock("node0").IsCutOff.Store(true)
+		f.getClock("node0").StandStill(5 * time.Millisecond)
+		writer.writeEach("b")
+		f.getClock("node0").IsCutOff.Store(false)
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 1, writer.checkCount.Load())
+	})
+}
+
+func TestMemberWithASmallClockErrorCausesOneCheckPerSecond(t *testing.T) {
+	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		for _, node := range f.Names[1:] {
+			f.getClock(node).StandStill(-20 * time.Millisecond)
+		}
+		for start := time.Now(); time.Since(start) < 2500*time.Millisecond; time.Sleep(20 * time.Millisecond) {
+			writer.writeEach("a")
+		}
+		require.EqualValues(t, 3, writer.checkCount.Load())
+	})
+}

@@ -130,7 +130,7 @@ func (w *Writer) sendCalls(calls []appendCall) {
 		err := w.client.endpoint.Send(call.member.Node, method.WithClass(call.transmission.class), func(encoded []byte, err error) {
 			reply := decodeAppendReply(encoded)
 			if err == nil && call.request.sentAt != 0 {
-				err = w.client.checkMemberTime(reply.time, call.request.sentAt)
+				err = w.checkMemberTime(reply.time, call.request.sentAt)
 			}
 			if err != nil {
 				w.handleFailure(call, err)
