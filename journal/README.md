@@ -64,6 +64,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 
 - [Cluster time](cluster-time.md).
 - [No answer depends on one machine's clock](paused-machines.md).
+- [Clock faults below 100 ms](small-clock-faults.md).
 - [Retention and stamps when cluster time steps](retention-clock.md).
 - [Instants whose writes may be missing](lost-instants.md).
 - [How the time index merges its runs](index-merge-policy.md).
