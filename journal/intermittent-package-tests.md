@@ -8,3 +8,10 @@
 A window takes the same number of changes from each of 256 groups. Where one owner has a put that the other has missed, the other's window therefore reaches one change further back,
 and the first owner looked that hash up in its index, in each of three windows and each of four comparisons. The order of the comparisons decided the sum.
 Those changes were still in its list of recent ones, just outside the window. `ReadWindow` now looks there first. All of 300 runs then read 28,672 bytes.
+
+## A deep queue that emptied
+
+`TestDeepQueueMovesToTheFastestMembers` failed 1 of 300 runs. It permits 375 copies on the two slow members. In 300 traced runs, about half sent none, and the others up to 314.
+A queue was deep only while it had more than 32 records. When both batches in flight ended together, the first requests of the refill went to the ring's successors again,
+and as durability is in order, the whole queue waited for those and ended together once more. The members now depend only on the score of the recent requests.
+All of 300 runs then sent no copy to the slow members. A client that sends 128 requests and waits for all had sent them 8 copies per burst. The effect on real machines was not measured.

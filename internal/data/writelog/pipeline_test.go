@@ -158,6 +158,32 @@ func TestDeepQueueMovesToTheFastestMembers(t *testing.T) {
 	})
 }
 
+func TestDeepQueueThatEmptiesStaysOnTheFastestMembers(t *testing.T) {
+	runWithoutRestarts(t, 5, func(t *testing.T, f *fixture) {
+		const roundTrip, depth, burstCount = 8 * time.Millisecond, 128, 20
+		writer := f.openWriter("node0")
+		f.setRoundTrip(roundTrip)
+		successors := f.listMembers()[1:3]
+		for _, node := range successors {
+			f.Network.SetDelay(node, "node0", 2*roundTrip-time.Millisecond)
+		}
+		runBursts := func() (successorBytes int64) {
+			for range burstCount {
+				for range depth - 1 {
+					writer.startRequest(commitPayload)
+				}
+				writer.waitUntilDurable(writer.startRequest(commitPayload))
+			}
+			for _, node := range successors {
+				successorBytes += f.GetNode(node).Store.GetUsage().LiveBytes
+			}
+			return successorBytes
+		}
+		warmUpBytes := runBursts()
+		require.Less(t, int(runBursts()-warmUpBytes), burstCount*len(commitPayload))
+	})
+}
+
 // The start of each step looks like a pause of two members, and may use the hedge budget.
 func TestUniformSlownessAddsNeitherCopiesNorSegments(t *testing.T) {
 	runWithoutRestarts(t, 8, func(t *testing.T, f *fixture) {

@@ -155,7 +155,10 @@ func (q *batchQueue) getUnsentBatch() *batch {
 	return next
 }
 
-func (q *batchQueue) isDeep() bool { return q.isLong() && q.depthScore > minDepthScore }
+func (q *batchQueue) isDeep() bool { return q.isLong() && q.isUsuallyLong() }
+
+// isUsuallyLong stays true while a client refills a deep queue whose requests have all ended at once.
+func (q *batchQueue) isUsuallyLong() bool { return q.depthScore > minDepthScore }
 
 func (q *batchQueue) isLong() bool { return q.next-q.durable-1 > maxShallowRecordCount }
 

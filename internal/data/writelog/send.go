@@ -25,7 +25,7 @@ type transmission struct {
 	encodeTime time.Time
 	ticket     Ticket
 	share      pipelineShare
-	// isFromDeepQueue is the result of batchQueue.isDeep at startTime.
+	// isFromDeepQueue is the result of batchQueue.isUsuallyLong at startTime. The first batches of a refill delay all later ones.
 	isFromDeepQueue       bool
 	startTime, quorumTime time.Time
 	// retryTime is the earliest time at which a member that has failed gets the batch again.
@@ -86,7 +86,7 @@ func (w *Writer) sendBatches(current *round) {
 		}
 		w.queue.markSent(&transmission{
 			segment: w.segment, kind: next.getKind(), class: next.class, batch: next,
-			share: share, ticket: w.confirmer.takeTicket(), startTime: now, isFromDeepQueue: w.queue.isDeep(),
+			share: share, ticket: w.confirmer.takeTicket(), startTime: now, isFromDeepQueue: w.queue.isUsuallyLong(),
 		})
 		calls = w.planFirstCallsLocked(calls, next.transmission)
 	}
