@@ -29,6 +29,8 @@ type storeHooks struct {
 	// beforeSubmit runs on the goroutine that starts a get, unlike beforeGet.
 	beforeSubmit func(id.Node)
 	observePut   func([]block.Block)
+	// isUnreadable makes a get omit a copy and fail, as a bad sector does.
+	isUnreadable func(id.Node, block.Hash) bool
 }
 
 type fixture struct {
@@ -51,6 +53,17 @@ func (s hookedStore) StartGetMany(hashes []block.Hash, done func([]block.Encoded
 	hooks := s.fixture.hooks.Load()
 	if hooks.beforeSubmit != nil {
 		hooks.beforeSubmit(s.name)
+	}
+	if hooks.isUnreadable != nil {
+		s.Store.StartGetMany(hashes, func(copies []block.Encoded, err error) {
+			for index := range copies {
+				if hooks.isUnreadable(s.name, hashes[index]) {
+					copies[index], err = nil, blockstore.ErrUnavailable
+				}
+			}
+			done(copies, err)
+		})
+		return
 	}
 	if hooks.beforeGet == nil {
 		s.Store.StartGetMany(hashes, done)

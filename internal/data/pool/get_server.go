@@ -25,6 +25,8 @@ const (
 	maxPendingReads                                  = 4096
 	// incompleteSearchMarker follows the copies in the reply to a search if ServerConfig.HasUnreadableDisk is true.
 	incompleteSearchMarker = 1
+	// failedReadMarker and the text of an error follow instead if the store has read only some copies. Such a reply proves no absence.
+	failedReadMarker = 2
 )
 
 var errReadRefused = errors.New("read queue is full")
@@ -164,6 +166,9 @@ func (s *Server) handleSearch(ctx context.Context, from id.Node, request searchR
 		})
 		return <-result
 	})
+	if err != nil && len(reply) > 0 && request.AcceptsFailedRead {
+		return append(append(reply, failedReadMarker), err.Error()...), nil
+	}
 	if hadUnreadableDisk || s.HasUnreadableDisk() {
 		reply = append(reply, incompleteSearchMarker)
 	}

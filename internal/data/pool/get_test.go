@@ -179,6 +179,25 @@ func TestUnavailableStoreIsNotAbsence(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
+func TestGetCombinesTheReadableCopiesOfHoldersWithBadSectors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		blocks := f.putBlocks(holders[4], 1, placement.OwnerCount+1)
+		hashes, unreadableHash := pooltest.ListHashes(blocks), blocks[placement.OwnerCount].Hash
+		f.hooks.Store(&storeHooks{isUnreadable: func(name id.Node, hash block.Hash) bool {
+			ownerIndex := slices.Index(holders[:placement.OwnerCount], name)
+			return ownerIndex >= 0 && (hash == hashes[ownerIndex] || hash == unreadableHash)
+		}})
+		f.requireReadable(holders[4], blocks[:placement.OwnerCount])
+
+		options := pool.GetOptions{AbsenceCheck: pool.AcceptAbsence}
+		err := f.GetNode(holders[4]).Client.GetMany(newTimeoutContext(t, time.Minute), hashes, options, func(int, []byte) {})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.False(t, pool.IsAbsent(err), "an unreadable copy is not absent")
+		require.ErrorContains(t, err, blockstore.ErrUnavailable.Error())
+	})
+}
+
 // getDuringHandoff gets a block that the owners receive only after they have
 // answered the first round of a search, and that the spare drops before it answers.
 func getDuringHandoff(t *testing.T) (err error) {

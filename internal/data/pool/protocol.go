@@ -118,4 +118,6 @@ func (l hashList) validateLength() error {
 type searchRequest struct {
 	Version id.TableVersion
 	Hashes  hashList
+	// AcceptsFailedRead permits failedReadMarker. An earlier release would take the omitted copies for absent.
+	AcceptsFailedRead bool `cbor:",omitempty"`
 }

@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -82,7 +83,7 @@ func (s *search) runRound(ctx context.Context, routing *routing) error {
 	s.unanswered = unanswered
 	replies := make(chan searchReply, len(unanswered))
 	for holder, indexes := range unanswered {
-		request := searchRequest{Version: routing.table.Version}
+		request := searchRequest{Version: routing.table.Version, AcceptsFailedRead: true}
 		for _, index := range indexes {
 			request.Hashes = append(request.Hashes, s.hashes[index][:]...)
 		}
@@ -149,8 +150,12 @@ func (s *search) deliverReply(reply searchReply, indexes []int) error {
 			s.deliver(index, encoded, content)
 		}
 	}
-	if len(reply.blocks) > 0 && reply.blocks[0] == incompleteSearchMarker {
+	switch {
+	case len(reply.blocks) == 0:
+	case reply.blocks[0] == incompleteSearchMarker:
 		s.incomplete[reply.holder] = indexes
+	case reply.blocks[0] == failedReadMarker:
+		return fmt.Errorf("node %s: %s", reply.holder, reply.blocks[1:])
 	}
 	return nil
 }

@@ -20,6 +20,7 @@ const (
 )
 
 // StartGetMany calls done with the encoding of each block, or with nil if there is no copy. The caller verifies hashes, and calls Verify after a mismatch.
+// With an error, done may still get the encodings that were read, and nil then proves no absence.
 // The encodings are valid only during done, which must not block. hashes is retained until then.
 // Neighboring records are read together, and all reads overlap. The call can block on a stalled disk.
 func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, error)) {
