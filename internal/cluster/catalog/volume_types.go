@@ -64,6 +64,9 @@ type Volume struct {
 	PublishedSequence id.Sequence
 	// PublishedTime is the instant through which Root is complete. All later timestamps are greater.
 	PublishedTime clock.Timestamp
+	// ConfirmedTimestamp belongs to an acknowledged write. AmbiguousTimes accounts for the timestamps through it, as for published ones.
+	// A writer sets it after a step of cluster time. It is void unless Segments has that write.
+	ConfirmedTimestamp clock.Timestamp `cbor:",omitempty"`
 	// AmbiguousTimes are the disjoint ranges whose state is unknown, because cluster time stepped or writes were lost.
 	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
 	// LostTail is set while Segments may hold the first writes of one of those ranges.

@@ -68,6 +68,59 @@ func TestInstantsOfAWriterThatMissedAStepAreRefused(t *testing.T) {
 	}
 }
 
+// The writer follows the step, and crashes before any publish.
+func TestRecoveryKeepsTheInstantsOfAWriterThatFollowedAStep(t *testing.T) {
+	for _, step := range []time.Duration{-time.Second, 500 * time.Millisecond, 10 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			f := newFixture(t, volumetest.Options{Limits: smallLimits})
+			target := f.createStableDisk("data")
+			f.Clock.Advance(time.Minute)
+			f.Clock.StepWall(step)
+			f.waitUntilStepIsStored()
+			f.Clock.Advance(time.Minute)
+			f.writeConfirmedBlock(target, generateBlock(0))
+			var instants []volume.Instant
+			for seed := range 3 {
+				f.Clock.Advance(time.Second)
+				instants = append(instants, f.readInstant())
+				f.Clock.Advance(time.Second)
+				target.writeData(0, generateBlock(seed+1))
+			}
+			f.CrashNode(0)
+			f.publishVolume("data")
+			for seed, instant := range instants {
+				requireSameBytes(t, generateBlock(seed), f.readAt("data", instant)[:block.Size])
+			}
+		})
+	}
+}
+
+func TestRecoveryRefusesTheInstantsOfAWriterThatFollowedOnlyAnEarlierStep(t *testing.T) {
+	f := newFixture(t, volumetest.Options{Limits: smallLimits})
+	target := f.createStableDisk("data")
+	f.Clock.StepWall(time.Second)
+	f.waitUntilStepIsStored()
+	f.Clock.Advance(time.Minute)
+	f.writeConfirmedBlock(target, generateBlock(1))
+	early := f.readInstant()
+	f.Clock.Advance(time.Minute)
+	f.cutWriterFromVoters()
+	f.Clock.StepWall(time.Second)
+	f.Clock.Advance(time.Minute)
+	misordered := f.readInstant()
+	target.writeData(0, generateBlock(2))
+	f.CrashNode(0)
+	f.publishVolume("data")
+	f.requireRefused("data", misordered)
+	requireSameBytes(t, generateBlock(1), f.readAt("data", early)[:block.Size])
+}
+
+// writeConfirmedBlock must be the first write after a step.
+func (f *fixture) writeConfirmedBlock(target disk, content []byte) {
+	target.writeData(0, content)
+	f.waitUntil("the writer has confirmed the timestamp", func() bool { return f.getRecord("data").ConfirmedTimestamp != 0 })
+}
+
 func TestRestoreByANodeThatMissedAStepHasAnExactTime(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	_, first := f.createOverwrittenDisk("data")

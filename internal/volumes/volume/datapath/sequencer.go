@@ -72,6 +72,7 @@ type sequencer struct {
 
 	lastTimestamp clock.Timestamp
 	clock         clockState
+	confirmations confirmationState
 	// The sequences satisfy tail.published <= tail.acknowledged <= durable <= sequenced.
 	sequenced, durable id.Sequence
 	pending            []request
@@ -137,6 +138,7 @@ func (s *sequencer) applyRequest(request *request) error {
 	if !request.commitStartTime.IsZero() {
 		s.config.Scheduler.ObserveLatency(scheduling.StageWriter, time.Since(request.commitStartTime))
 	}
+	s.confirmations.noteAcknowledgement(request.timestamp)
 	queuedBytes := s.queuedBytes.Add(-int64(request.dataBytes))
 	s.bulk.noteAcknowledgement(request, queuedBytes)
 	if request.group != nil {

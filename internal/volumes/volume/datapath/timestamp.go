@@ -81,6 +81,7 @@ func (s *sequencer) takeBarrierTimestamp() clock.Timestamp {
 func (s *sequencer) noteSteps() {
 	for _, step := range s.config.Clock.ListSteps(s.clock.lastStep) {
 		s.clock.lastStep = step.Number
+		s.confirmations.noteStep(step)
 		// An acknowledged timestamp counts too, because the members that checked it may have been paused with this machine.
 		if first := step.Window.Earliest; s.clock.lastWriteTimestamp >= first {
 			s.clock.stale = append(s.clock.stale, clock.Interval{Earliest: first, Latest: s.clock.lastWriteTimestamp})

@@ -56,6 +56,7 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	w.stager = stager{writerCore: core, sequencer: &w.sequencer, gcHold: &w.gcHold, bulk: &w.admission.bulk}
 	w.sequencer = sequencer{writerCore: core, tail: &w.tail, gcHold: &w.gcHold, space: &w.space, bulk: &w.admission.bulk, timestampPending: newSignal()}
 	w.sequencer.clock = clockState{recordSlot: semaphore.NewWeighted(1)}
+	w.sequencer.confirmations = confirmationState{stored: volume.PublishedTime, storeNeeded: newSignal()}
 	w.tail = logTail{writerCore: core, onFrozen: w.destager.startStores, account: memory.Tails.NewAccount(), share: newLogShare(), active: new(tail.Batch)}
 	w.tail.urgency.flow = config.Scheduler.NewFlow(scheduling.ClassDestage)
 	w.gcHold = gcHoldKeeper{
@@ -92,6 +93,7 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 	w.workers.Go(func() { w.space.loadRateHistory(volume) })
 	w.workers.Go(w.destager.runFlusher)
 	w.workers.Go(w.sequencer.runCommitWaiter)
+	w.workers.Go(w.sequencer.runConfirmations)
 	w.workers.Go(w.gcHold.runGCHoldUpdater)
 	go func() {
 		w.destager.runPublisher()

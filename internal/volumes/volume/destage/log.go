@@ -43,7 +43,8 @@ func (p *Publisher) ReadTail(ctx context.Context) (batches []*tail.Batch, err er
 
 func (p *Publisher) readTailOnce(ctx context.Context) ([]*tail.Batch, error) {
 	var batches []*tail.Batch
-	var firstTimestamp clock.Timestamp
+	// firstTimestamp is the first one after confirmedTime.
+	confirmedTime, firstTimestamp := p.volume.PublishedTime, clock.Timestamp(0)
 	needsBatch := true
 	err := p.service.config.Log.ReadSummaries(ctx, p.volume, p.volume.PublishedSequence+1, func(summary writelog.Summary) error {
 		header, err := record.DecodeHeader(summary.Prefix, summary.PayloadSize)
@@ -56,6 +57,9 @@ func (p *Publisher) readTailOnce(ctx context.Context) ([]*tail.Batch, error) {
 		batch := batches[len(batches)-1]
 		err = batch.AppendHeader(summary.Sequence, header)
 		needsBatch, firstTimestamp = !summary.Continued && batch.GetCost().Bytes >= recoveredBatchBytes, cmp.Or(firstTimestamp, header.Timestamp)
+		if header.Timestamp == p.volume.ConfirmedTimestamp {
+			confirmedTime, firstTimestamp = header.Timestamp, 0
+		}
 		return err
 	})
 	if err != nil || len(batches) == 0 {
@@ -64,8 +68,11 @@ func (p *Publisher) readTailOnce(ctx context.Context) ([]*tail.Batch, error) {
 	for _, batch := range batches {
 		batch.Freeze()
 	}
+	if firstTimestamp == 0 {
+		return batches, nil
+	}
 	timestamps := clock.Interval{Earliest: firstTimestamp, Latest: batches[len(batches)-1].GetLastTimestamp()}
-	return batches, p.service.markRecoveredTimestamps(ctx, p.volume, timestamps)
+	return batches, p.service.markRecoveredTimestamps(ctx, p.volume, confirmedTime, timestamps)
 }
 
 // PublishTail publishes the records of the volume's closed segments, without a writer.

@@ -18,8 +18,9 @@ func (s *Service) MarkOwnStaleTimestamps(ctx context.Context, volumeID id.Volume
 }
 
 // markRecoveredTimestamps is MarkOwnStaleTimestamps for the timestamps of an earlier writer of volume.
-func (s *Service) markRecoveredTimestamps(ctx context.Context, volume catalog.Volume, timestamps clock.Interval) error {
-	ranges, err := s.config.Retention.FindStaleTimes(ctx, getConfirmedTime(volume), timestamps)
+// They follow confirmedTime, which is its PublishedTime or its ConfirmedTimestamp.
+func (s *Service) markRecoveredTimestamps(ctx context.Context, volume catalog.Volume, confirmedTime clock.Timestamp, timestamps clock.Interval) error {
+	ranges, err := s.config.Retention.FindStaleTimes(ctx, getFollowedTime(volume, confirmedTime), timestamps)
 	if err != nil {
 		return err
 	}
@@ -51,13 +52,13 @@ func (s *Service) markAmbiguousTimes(ctx context.Context, volumeID id.Volume, ra
 	return err
 }
 
-// getConfirmedTime returns an instant before which the volume's last writer had followed every step.
-func getConfirmedTime(volume catalog.Volume) clock.Timestamp {
+// getFollowedTime returns an instant before which the volume's last writer had followed every step.
+func getFollowedTime(volume catalog.Volume, confirmedTime clock.Timestamp) clock.Timestamp {
 	for _, ambiguous := range volume.AmbiguousTimes {
-		if ambiguous.Contains(volume.PublishedTime) {
+		if ambiguous.Contains(confirmedTime) {
 			// A recovery may have published the timestamp, and the step that its writer misses may precede the range.
 			return 0
 		}
 	}
-	return volume.PublishedTime
+	return confirmedTime
 }

@@ -88,7 +88,7 @@ func (s *State) addRecentSteps(observed []clock.Step, now clock.Timestamp) (hasA
 }
 
 // isLate reports whether a node followed step late, because it was paused or cut off.
-func isLate(step clock.Step) bool { return step.Window.Latest.Sub(step.Window.Earliest) > maxStepLag }
+func isLate(step clock.Step) bool { return step.Window.Latest.Sub(step.Window.Earliest) > MaxStepLag }
 
 // containsStep reports whether step is one of stored, or the sum of several in a row.
 func containsStep(stored []clock.Step, step clock.Step) bool {

@@ -11,9 +11,9 @@ import (
 const (
 	// minStepSize is the size above which a step is recorded. Writers wait out smaller ones.
 	minStepSize = 2 * time.Second
-	// maxStepLag bounds the time between two nodes' observations of one step:
+	// MaxStepLag bounds the time between two nodes' observations of one step:
 	// a round of clock synchronization with its timeout, and one sampling interval.
-	maxStepLag = 4 * time.Second
+	MaxStepLag = 4 * time.Second
 	// minOutageSize exceeds the time between two saves of the state.
 	minOutageSize = 2 * time.Minute
 	// minCorrectionPeriod is how long a step can be corrected, unless its size is greater.
@@ -66,7 +66,7 @@ func (s State) ListAmbiguousTimes(lastTimestamp clock.Timestamp) []clock.Interva
 	}
 	for _, step := range s.Steps {
 		if step.hasSkippedTime() && lastTimestamp > step.Before {
-			ranges = append(ranges, clock.Interval{Earliest: step.After.Add(-step.Size), Latest: step.Before.Add(step.Size + maxStepLag)})
+			ranges = append(ranges, clock.Interval{Earliest: step.After.Add(-step.Size), Latest: step.Before.Add(step.Size + MaxStepLag)})
 		}
 	}
 	return ranges
