@@ -1,0 +1,45 @@
+# Intermittent failures of the fault tests
+
+`test/faults` and `test/simulation` ran in loops, as CI runs them, on seven cores. [Other packages have their own entry.](intermittent-test-failures.md)
+
+## A recovery that refused the whole log after a step
+
+A recovery knew only the last published timestamp. If a step's window ended after it, the writer might have missed the step, so all unpublished writes were refused.
+Seed 8 of the simulation found that. A log can hold 25 s of writes, and one step of 100 ms sufficed.
+
+| Option | Result |
+| --- | --- |
+| Publish after each step | Rejected: a long log is refused until its destage ends, and all volumes of a cluster would destage at once. |
+| Store the followed steps, and match them by size and window | Rejected: two equal steps within 2 s would match, which gives a wrong answer. |
+| Store a reading of the clock, also for idle volumes | Rejected: after a step back, later timestamps can precede it. As a barrier, it would put an idle volume's next timestamps into the future. |
+| A marker in the log | Not built. It alone needs no catalog, but it is a new kind of record. |
+| **Store the timestamp of an acknowledged write, after the checks that precede a publish** | Chosen. The recovery treats it as it treats `PublishedTime`, and only if the log has that write. |
+
+One store is not enough, because other nodes see the step up to 4 s later, and the recovery uses their windows. So the writer repeats it every 500 ms for 6 s: at most 13 transactions per written volume and step, for which no write waits.
+In `TestRecoveryKeepsTheInstantsOfAWriterThatFollowedAStep`, the recovery refused 6 to 7 s before the change, and refuses nothing now.
+
+The writes after the stored timestamp are still refused if the writer ends before it reaches the catalog, or if the recovering node has itself followed the step later than that.
+Ignoring such a late window in favor of a stored one has the fault of the second option.
+
+## A search that failed for all blocks
+
+In one run of seed 3, two moved volumes were unreadable for five minutes, while the source reported `healthy` and had passed a scrub. The dump showed three pulls in `searchBlocks`, which repeats only while three holders give errors.
+Three nodes had rebuilt their index over bad sectors, and a fourth could not rewrite a pack. For ten minutes, such a node fails a get of any block that it lacks, because the block may be in a skipped sector.
+It also failed the other blocks of that request, and a search sends all its blocks to every holder, so each of those nodes could fail every round.
+The errors were not logged, and four more runs of the seed passed, so this cause is inferred. `TestGetCombinesTheReadableCopiesOfHoldersWithBadSectors` hung in the same way.
+
+| Option | Result |
+| --- | --- |
+| Repeat a failed request block by block | Rejected: up to 96 requests per holder and round, also while a store is only closed. |
+| Count such a holder like one without a disk | Rejected: the scrub and the recovery after a catalog restore would stop waiting for an error that can pass. |
+| **Reply with the copies that were read, and the error** | Chosen. The holder still counts as silent for the other blocks. The request asks for it, because an earlier release would take the omitted copies for absent. |
+
+A block that no node has still waits for those ten minutes if three of its holders have skipped sectors.
+
+## The tests that fill a pool
+
+`TestRewritingVolumeIsRefusedBeforeOthers` needs 16 s of CPU time, and its writes waited for nothing in the admission queue. It took 13 s with a core of its own, and 52 to 68 s in whole runs on half a core per test.
+Its timeout of three minutes thus needs less than a tenth of a core.
+
+`TestSteadyVolumeKeepsWritingWhileAnotherNodeRefusesRewrites` was suspected to fail once the rewrites take 30 s, because their rate is then the usual one. It takes 15 s alone and 25 s in a whole run.
+Six copies that were slowed to 76 to 86 s all passed: the rule for a volume that would fill the pool refuses the rewrites then. Both tests are unchanged.
