@@ -130,9 +130,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	<-ctx.Done()
 	c.coordinator.requests.stop()
-	if s := c.participant.getCurrentSession(); s != nil {
-		c.participant.closeSession(s)
-	}
+	c.participant.stop()
 	return nil
 }
 

@@ -33,8 +33,9 @@ type participant struct {
 	// lastSweep is nil until this process has completed a sweep.
 	lastSweep atomic.Pointer[sweepOrigin]
 
-	mutex   sync.Mutex
-	current *session
+	mutex     sync.Mutex
+	current   *session
+	isStopped bool
 }
 
 func newParticipant(config *Config, counters *metrics) *participant {
@@ -62,6 +63,9 @@ func (p *participant) handleBegin(ctx context.Context, coordinator id.Node, requ
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isStopped {
+		return 0, fmt.Errorf("%w: node %s is stopping", errInterrupted, p.config.Self)
+	}
 	if previous := p.current; previous != nil {
 		if previous.generation >= request.Generation {
 			return 0, fmt.Errorf("%w: generation %d has begun", errInterrupted, previous.generation)
@@ -90,6 +94,16 @@ func (p *participant) handleBegin(ctx context.Context, coordinator id.Node, requ
 	p.current = s
 	context.AfterFunc(s.lifetime, func() { p.closeSession(s) })
 	return s.id, nil
+}
+
+// stop closes the current session, and refuses later ones.
+func (p *participant) stop() {
+	p.mutex.Lock()
+	p.isStopped = true
+	p.mutex.Unlock()
+	if s := p.getCurrentSession(); s != nil {
+		p.closeSession(s)
+	}
 }
 
 func (p *participant) getCurrentSession() *session {

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -48,6 +49,18 @@ func TestCycleStartsLongBeforeFastWritesFillThePool(t *testing.T) {
 			require.Less(t, f.storedBytes.Add(10e9), int64(650e9), "the writes fill the pool in 90 s")
 		}
 		require.Greater(t, f.storedBytes.Load(), int64(300e9))
+	})
+}
+
+func TestStoppedCollectorBeginsNoSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		ctx, cancel := context.WithCancel(f.ctx)
+		cancel()
+		require.NoError(t, f.getCollector("n1").Run(ctx))
+		request := beginRequest{Generation: 1, TableVersion: f.GetNode("n1").Tables.GetTable().Version}
+		_, err := f.getCollector("n1").participant.handleBegin(f.ctx, "n0", request)
+		require.ErrorIs(t, err, errInterrupted)
 	})
 }
 
