@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/volume"
-	"github.com/varve-storage/varve/internal/volumes/volume/retention"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
 )
 
@@ -28,6 +26,20 @@ func (f *fixture) stepAndAdvance(step time.Duration) {
 	f.sampleClocks()
 	f.Clock.Advance(time.Minute)
 	f.sampleClocks()
+}
+
+// waitUntilAmbiguityIsRecorded asks every node, because each stores the ambiguity of a step at its own time.
+func (f *fixture) waitUntilAmbiguityIsRecorded(name string) {
+	f.waitUntil("the volume record has the ambiguity, and no node has a pending one", func() bool {
+		for _, node := range f.Nodes {
+			isPending, err := node.Manager.HasPendingAmbiguity(f.ctx)
+			require.NoError(f.t, err)
+			if isPending {
+				return false
+			}
+		}
+		return len(f.getRecord(name).AmbiguousTimes) > 0
+	})
 }
 
 func (f *fixture) requireRefused(name string, instants ...volume.Instant) {
@@ -55,11 +67,7 @@ func TestInstantsAroundCorrectedForwardStepAreRefused(t *testing.T) {
 			f.stepAndAdvance(-10 * time.Minute)
 			afterCorrection := f.readInstant()
 			f.requireRefused("data", duringStep, afterCorrection)
-			f.waitUntil("the volume record has the ambiguity", func() bool {
-				record, err := catalog.NewCollection[retention.State](f.Catalog, "retention").Get(f.ctx, "current")
-				require.NoError(t, err)
-				return record.Value.Pending == retention.Ambiguity{} && len(f.getRecord("data").AmbiguousTimes) > 0
-			})
+			f.waitUntilAmbiguityIsRecorded("data")
 
 			f.Clock.Advance(10 * time.Minute)
 			afterLastTimestamp := f.readInstant()

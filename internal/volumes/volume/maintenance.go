@@ -101,6 +101,7 @@ func (t *maintainer) run(ctx context.Context) error {
 }
 
 func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapshot) (volumeCount int, err error) {
+	wasRecordingAmbiguity := t.isRecordingAmbiguity.Load() // That task may clear state.Pending after this read of it.
 	state, err := t.retention.SaveState(ctx)
 	if err != nil {
 		return 0, err
@@ -109,7 +110,8 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 	if err == nil && t.config.OnScan != nil {
 		t.config.OnScan(volumes)
 	}
-	if err == nil && state.Pending != (retention.Ambiguity{}) && t.isRecordingAmbiguity.CompareAndSwap(false, true) {
+	if err == nil && state.Pending != (retention.Ambiguity{}) && !wasRecordingAmbiguity {
+		t.isRecordingAmbiguity.Store(true)
 		t.tasks.Go(func() {
 			defer t.isRecordingAmbiguity.Store(false)
 			t.logFailure(ctx, t.recordAmbiguity(ctx, state.Pending, volumes), "cannot record a step of cluster time")

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/volumes/volume/retention"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
 )
 
@@ -19,11 +17,7 @@ func TestSalvageAcceptsNoLaterInexactTimes(t *testing.T) {
 	target.writeData(0, generateBlock(3))
 	f.stepAndAdvance(-10 * time.Minute)
 	f.requireRefused("data", f.readInstant())
-	f.waitUntil("the volume record has the ambiguity", func() bool {
-		record, err := catalog.NewCollection[retention.State](f.Catalog, "retention").Get(f.ctx, "current")
-		require.NoError(t, err)
-		return record.Value.Pending == retention.Ambiguity{} && len(f.getRecord("data").AmbiguousTimes) > 0
-	})
+	f.waitUntilAmbiguityIsRecorded("data")
 	for seed := 4; seed < 6; seed++ {
 		beforeSalvage := f.readInstant()
 		_, err := f.manager.Salvage(f.ctx, "data", true)
