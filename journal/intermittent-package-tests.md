@@ -15,3 +15,13 @@ Those changes were still in its list of recent ones, just outside the window. `R
 A queue was deep only while it had more than 32 records. When both batches in flight ended together, the first requests of the refill went to the ring's successors again,
 and as durability is in order, the whole queue waited for those and ended together once more. The members now depend only on the score of the recent requests.
 All of 300 runs then sent no copy to the slow members. A client that sends 128 requests and waits for all had sent them 8 copies per burst. The effect on real machines was not measured.
+
+## Found by repetition
+
+Each test ran by itself, with 12 processes on five cores and `GOMAXPROCS` of 5 or 32. A test's runs were inversely proportional to the square root of its CPU time.
+
+| Test | Failures | Cause | Change |
+| --- | --- | --- | --- |
+| `TestFastWritesEndTheFloorDelay` | 1 of 13 | A begin request arrived after the collector had stopped, and its session outlived the node. | A stopped collector refuses it. |
+| `TestSalvageAcceptsNoLaterInexactTimes` | 16 of 600, then 0 | An ambiguity was recorded again after the salvage. By reading, a node can store it late, and a scan can read it just before the recording task clears it and ends. | The test waits for every node. A scan that overlaps that task starts no other. The two changes were not measured separately. |
+| `TestDamageOutsideTheRecordsIsNoLoss` | 26 of 1,896, then 0 of 2,000 | The test closed the store before it had prepared the spare file that the test deletes. | The test waits for the background work. |

@@ -134,6 +134,7 @@ func TestDamageOutsideTheRecordsIsNoLoss(t *testing.T) {
 		store.appendRange(otherSegment, 1, 10, pageSize)
 		require.Equal(t, intactState, openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), firstBoot+2).sealAndVerify(testSegment), "the reused file was filled")
 
+		synctest.Wait() // The store prepares spare files in the background.
 		require.NoError(t, store.Close())
 		require.NoError(t, disk.Remove(store.table.listFiles(func(file *logFile) bool { return file.state == fileSpare })[0].path))
 		require.Equal(t, intactState, openStore(t, disk, firstBoot+2).sealAndVerify(testSegment))
