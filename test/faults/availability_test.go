@@ -9,6 +9,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/tools/verify"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
@@ -46,19 +47,25 @@ func TestRollingRestartCausesNoErrorAndCopiesOnlyMissedData(t *testing.T) {
 	cluster := testbed.StartCluster(t, testbed.Options{NodeCount: 6})
 	stored := fillVolume(t, cluster, "stored", selectSize(64<<20, 1<<30))
 	for _, node := range cluster.Nodes {
+		before := cluster.WaitUntilHealthy()
 		config := cluster.NewWorkloadConfig(cluster.ListOtherNodes(node)...)
 		onOtherNodes, onThisNode := cluster.StartWorkload(config), cluster.StartWorkload(cluster.NewWorkloadConfig(node))
 		cluster.StopNodes(node)
 		onOtherNodes.WaitForWrites(200)
 		cluster.StartNodes(node)
-		heldBytes := node.FindStatus(cluster.WaitUntilHealthy()).PhysicalBytes
-		copiedBytes := cluster.ReadMetric(node, copiedBytesMetric)
-		require.Less(t, copiedBytes, float64(heldBytes)/10)
+		cluster.WaitUntilHealthy()
+		copiedBytes, after := cluster.ReadMetric(node, copiedBytesMetric), cluster.WaitUntilHealthy()
+		// The workloads write at a fixed rate, so the missed data grows with the duration of the restart.
+		heldBytes, writtenBytes := node.FindStatus(after).PhysicalBytes, cluster.ReadMetric(node, "varve_blockstore_written_bytes_total")
+		// The tolerance is for blocks that a put delivers while the repair copies them.
+		require.Less(t, copiedBytes-writtenBytes, float64(heldBytes)/50, "the node has copied blocks that it had")
+		shareBytes := (float64(after.UniqueBytes) - float64(before.UniqueBytes)) * placement.OwnerCount / float64(len(cluster.Nodes))
+		require.Less(t, copiedBytes-shareBytes, float64(heldBytes)/50, "the node has copied more than its share of the new blocks")
 		onThisNode.RequirePromises()
 		report := onOtherNodes.RequirePromises()
 		requireNoReconnect(t, report, config)
-		t.Logf("result: %s copied %.0f of %d bytes; other nodes' writes: p99 %.4f s, max %.4f s",
-			node, copiedBytes, heldBytes, report.WriteStall.P99Seconds, report.WriteStall.MaxSeconds)
+		t.Logf("result: %s copied %.0f of %d bytes, and wrote %.0f; other nodes' writes: p99 %.4f s, max %.4f s",
+			node, copiedBytes, heldBytes, writtenBytes, report.WriteStall.P99Seconds, report.WriteStall.MaxSeconds)
 	}
 	stored.requireContent(t, cluster.Nodes[0])
 }
