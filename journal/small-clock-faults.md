@@ -27,7 +27,8 @@ They are now dropped after an own jump, and widened by a voter's.
 | Correct the timestamp from the members' replies | Not built. It would refuse nothing, but a recovery needs the correction too, which is a new kind of log record. |
 | **List a local step once the voters' monotonic clocks prove it** | Chosen. The refusal is that of a long pause. It needs 1 ms plus the 1,000 ppm by which NTP can slew two clocks apart: 3 ms between regular rounds. |
 
-The confirmation before a publish applies the same test. A writer that crashes before its publish would lose the finding, so a member's reply that differs by 1 ms starts the check at once, at most once a second.
+The confirmation before a publish applies the same test. A writer that crashes before its publish would lose the finding, so each listed step, and a member's reply that differs by 1 ms, start the check at once.
+After a reply has started one in vain, the next waits a second.
 Holding the acknowledgement for it gains nothing, because the record is in the log either way.
 
 ## Results
@@ -41,9 +42,20 @@ Six processes, at a load average of up to 230, with a view at the instant before
 
 The first row is `TestSmallStepOfAllWallClocksMisordersNoWrite`. The second depends on the probes' round trips, so its committed tests run in virtual time.
 
+## What a second model found in the first version
+
+| Finding, each reproduced | Change |
+| --- | --- |
+| **A new wrong answer, in 6 of 8 runs.** The early round moved the upper bound back with the clocks, so a group snapshot just after a step of -90 ms lacked an acknowledged write. | The upper bound does not fall without a listed step. |
+| **A wrong answer in 4 of 4 runs:** two pauses 0.4 s apart, and a crash 3 s later. The limit of one check a second dropped the second, and only a publish recorded a listed step. | A listed step starts a check and lifts the limit, which now defers. |
+| Two slewing voters made a third list a step in every round, while a fourth was down. | The median must have moved too. |
+
+It found no false step in 150 seeds of 150 random reboots, partitions, asymmetric delays and steps of wall clocks.
+
 ## What remains
 
 - The first failure's machine no longer exists, so its cause stays unproven. All processes there shared their clocks, and a jump between those is the only reproduced cause that fits.
-- A deviation below 3 ms plus the probes' round trips cannot be told from drift.
+- A deviation below 1 ms, plus 1 ms per second since the last round, plus the probes' round trips, cannot be told from drift.
 - If the voters' wall clocks step by less than 100 ms and the writer's does not, the clocks disagree about T until its next round.
-- A writer that crashes between a write after a short pause and its check, a few milliseconds later, keeps that timestamp.
+- A writer that crashes between a write after a short pause and its check keeps that timestamp. The check takes a few milliseconds, or 0.6 s with a silent voter.
+- A node without a majority of the voters delays each write by its own clock's small jump until it reaches them.

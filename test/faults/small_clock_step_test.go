@@ -17,6 +17,7 @@ func TestSmallStepOfAllWallClocksMisordersNoWrite(t *testing.T) {
 	cluster := testbed.StartCluster(t, testbed.Options{NodeCount: 6, HasClockOffsets: true})
 	checker := newTimelineChecker(t, cluster, *firstSeed)
 	checker.mayRefuse = func(clock.Timestamp, error) bool { return false }
+	checker.servingNodes = cluster.Nodes[5:] // The others step before most voters, and can be early until their next round.
 	volume := startTimelineVolume(t, cluster, "stepped", cluster.Nodes[5], time.Hour)
 	volume.writeNextBlock(t.Context())
 	for _, step := range []time.Duration{3 * time.Millisecond, -3 * time.Millisecond, 60 * time.Millisecond, -60 * time.Millisecond} {

@@ -17,6 +17,8 @@ type Tracker interface {
 	// ListSteps returns the latest steps with a Number above after, oldest first. A step is
 	// listed exactly when the readings follow it. It does not block.
 	ListSteps(after StepNumber) StepList
+	// GetStepSignal returns a channel that is closed once a further step is listed.
+	GetStepSignal() <-chan struct{}
 	// SuspectsStep reports whether this machine's wall clock has jumped since the voters last confirmed the readings.
 	// Machines that were paused together have no other sign that their readings are stale. It does not block.
 	SuspectsStep() bool

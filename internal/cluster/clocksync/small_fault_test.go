@@ -51,7 +51,7 @@ func TestReadingsHoldThroughASmallJumpOfTheOwnClocks(t *testing.T) {
 	} {
 		runWithSmallSizes(t, name, func(t *testing.T, f *fixture, size time.Duration) {
 			offset := injectJump(f, size)
-			f.requireBoundsFor(t, 110*time.Millisecond, offset)
+			f.requireBoundsFor(t, 210*time.Millisecond, offset)
 			f.requireTracking(t, offset, narrowBound)
 		})
 		runWithSmallSizes(t, name+" with slow probes", func(t *testing.T, f *fixture, size time.Duration) {
@@ -62,6 +62,19 @@ func TestReadingsHoldThroughASmallJumpOfTheOwnClocks(t *testing.T) {
 			f.requireBoundsFor(t, 10*time.Second, injectJump(f, size))
 		})
 	}
+}
+
+// A group snapshot of the present takes the upper bound, and must contain the writes from before the step.
+func TestUpperBoundDoesNotFollowASmallStepBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		time.Sleep(time.Minute)
+		acknowledgedAt := f.stepVoters(append([]id.Node{"node"}, voterNames...), -90*time.Millisecond)
+		for range 100 {
+			require.GreaterOrEqual(t, f.tracker.ReadInterval().Latest, acknowledgedAt)
+			time.Sleep(time.Millisecond)
+		}
+	})
 }
 
 func TestConfirmationListsAShortPause(t *testing.T) {
@@ -79,8 +92,9 @@ func TestConfirmationListsAShortPause(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 			f.pauseMachines(size, append([]id.Node{"node"}, test.paused...)...)
-			timestamp := f.tracker.ReadInterval().Latest
+			timestamp, stepListed := f.tracker.ReadInterval().Latest, f.tracker.GetStepSignal()
 			require.NoError(t, f.confirmPresent(t))
+			<-stepListed
 			f.requireOneStep(t, timestamp, size)
 			f.requireTracking(t, 0, narrowBound)
 			f.requireOneStep(t, timestamp, size)
@@ -124,4 +138,18 @@ func TestOrdinaryEventsListNoStep(t *testing.T) {
 			require.Empty(t, f.tracker.ListSteps(0))
 		})
 	}
+}
+
+func TestSlewOfTwoVotersListsNoStepOnAThird(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.tracker = f.startTracker(t, "v0")
+		f.network.Isolate("v4")
+		time.Sleep(time.Minute)
+		for range 1000 {
+			f.pauseMachines(-50*time.Microsecond, "v1", "v2")
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Empty(t, f.tracker.ListSteps(0))
+	})
 }

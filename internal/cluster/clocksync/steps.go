@@ -6,7 +6,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 )
 
-// compareWithPrevious sets the drift and the steps of median. It reports whether median is the first, or follows a step.
+// compareWithPrevious sets the drift, the steps and minLatest of median. It reports whether median is the first, or follows a step.
 func (t *Tracker) compareWithPrevious(median *trackedMedian, voterCount int) (isNewOffset bool) {
 	previous := t.median.Load()
 	if previous == nil {
@@ -25,12 +25,14 @@ func (t *Tracker) compareWithPrevious(median *trackedMedian, voterCount int) (is
 		median.steps = t.addSteps(previous.steps, window, expected, median.interval, voterCount)
 		return true
 	}
-	// A change of the median voter moves the estimate too, so only the monotonic clocks can prove a short pause.
-	if lag := t.witnesses.measureLocalLag(t.config.Endpoint.GetSelf(), t.voters, fineResolution); lag.size != 0 && lag.isShort() {
+	// A change of the median voter moves the estimate too, and a slewing minority its monotonic clocks. A short pause moves both.
+	lag := t.witnesses.measureLocalLag(t.config.Endpoint.GetSelf(), t.voters, fineResolution)
+	if lag.size != 0 && lag.isShort() && !expected.Overlaps(median.interval) {
 		median.steps = t.addLocalStep(previous.steps, window, lag.size)
 		return true
 	}
 	median.steps = previous.steps
+	median.minLatest = min(max(previous.minLatest, expected.Latest), median.interval.Latest.Add(maxUnlistedStep)) // expected can be wide after a partition.
 	return false
 }
 

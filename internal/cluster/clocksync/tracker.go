@@ -55,6 +55,7 @@ type Tracker struct {
 	median       atomic.Pointer[trackedMedian]
 	synchronized chan struct{}
 	wakeRound    chan struct{}
+	stepSignal   atomic.Pointer[chan struct{}]
 	// confirmedAt is when the last probes that a majority answered were sent.
 	confirmedAt atomic.Pointer[localReading]
 
@@ -75,6 +76,8 @@ type trackedMedian struct {
 	// roundStart and witnesses are those of the round that measured the estimate.
 	roundStart localReading
 	witnesses  stepWitnesses
+	// minLatest keeps the readings from falling below a timestamp that was acknowledged before an unlisted step back.
+	minLatest clock.Timestamp
 }
 
 // NewTracker returns a tracker that is not yet synchronized.
@@ -83,6 +86,7 @@ func NewTracker(config Config) *Tracker {
 	t := &Tracker{
 		config: config, synchronized: make(chan struct{}), wakeRound: make(chan struct{}, 1), roundLock: semaphore.NewWeighted(1), witnesses: stepWitnesses{},
 	}
+	t.stepSignal.Store(new(make(chan struct{})))
 	config.Endpoint.HandleInline(estimateMethod, t.handleEstimate)
 	return t
 }
@@ -95,7 +99,7 @@ func (t *Tracker) ReadInterval() clock.Interval {
 		return clock.Interval{Earliest: now.wall.Add(-unsynchronizedBound), Latest: now.wall.Add(unsynchronizedBound)}
 	}
 	bounds, jump := median.extrapolateTo(now.monotonic), now.measureJump(median.roundStart)
-	if jump == 0 || jump.Abs() >= maxUnlistedStep {
+	if bounds.Latest = max(bounds.Latest, median.minLatest); jump == 0 || jump.Abs() >= maxUnlistedStep {
 		return bounds
 	}
 	// The voters' clocks may have jumped too, by too little for a listed step.
@@ -118,6 +122,9 @@ func (t *Tracker) ListSteps(after clock.StepNumber) clock.StepList {
 	}
 	return nil
 }
+
+// GetStepSignal implements clock.Tracker.
+func (t *Tracker) GetStepSignal() <-chan struct{} { return *t.stepSignal.Load() }
 
 // IsSynchronized reports whether WaitUntilSynchronized would return at once.
 func (t *Tracker) IsSynchronized() bool { return t.median.Load() != nil }
@@ -184,6 +191,8 @@ func (t *Tracker) measureMedian(ctx context.Context) {
 	tracked.witnesses = maps.Clone(t.witnesses)
 	if t.median.Swap(tracked) == nil {
 		close(t.synchronized)
+	} else if isNewOffset {
+		close(*t.stepSignal.Swap(new(make(chan struct{}))))
 	}
 	t.confirmedAt.Store(&start)
 }

@@ -22,10 +22,11 @@ import (
 const (
 	// maxClockDifference is the accuracy of cluster time, which follows smaller corrections without a step.
 	maxClockDifference = 100 * time.Millisecond
-	// maxUncheckedDifference is the difference that makes a Writer check its clock without delaying the batch, at most once per
-	// minDifferenceInterval. It may have missed a short pause, which a crash before its next publish would leave unrecorded.
+	// maxUncheckedDifference is the difference that makes a Writer check its clock without delaying the batch.
+	// It may have missed a short pause, which a crash before its next publish would leave unrecorded.
 	maxUncheckedDifference = time.Millisecond
-	minDifferenceInterval  = time.Second
+	// minDifferenceInterval follows such a check, unless that finds a step.
+	minDifferenceInterval = time.Second
 	// minClockCheckInterval bounds the probes that one wrong member causes.
 	minClockCheckInterval = 10 * time.Millisecond
 	// expiredDeadline is before every reading of cluster time.
@@ -76,14 +77,27 @@ func (w *Writer) checkMemberTime(memberTime clock.Interval, sentAt clock.Timesta
 		return fmt.Errorf("%w: member time %s, expected %s to %s", errClockMismatch, memberTime.Midpoint(), sentAt, now)
 	}
 	if differsBy(maxUncheckedDifference) {
-		w.differenceChecks.Do(func() { notify.Send(w.wakeClockCheck) })
+		notify.Send(w.differenceSeen)
 	}
 	return nil
 }
 
-// runClockChecks accounts for the timestamps of the queued records whenever a member has contradicted the clock, until ctx ends.
-func (w *Writer) runClockChecks(ctx context.Context) {
-	for notify.Wait(ctx, w.wakeClockCheck) == nil {
+// runClockChecks accounts for the timestamps of the queued records whenever a member has contradicted the clock or that has listed a step, until ctx ends.
+func (w *Writer) runClockChecks(ctx context.Context, stepListed <-chan struct{}) {
+	var intervalEnded <-chan time.Time
+	for differenceSeen := w.differenceSeen; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.wakeClockCheck:
+		case <-stepListed:
+			stepListed, differenceSeen = w.client.clock.GetStepSignal(), w.differenceSeen
+		case <-differenceSeen:
+			differenceSeen, intervalEnded = nil, time.After(minDifferenceInterval)
+		case <-intervalEnded:
+			differenceSeen = w.differenceSeen
+			continue
+		}
 		var end id.Sequence
 		err := retry.UntilSuccess(ctx, func() error {
 			w.mutex.Lock()

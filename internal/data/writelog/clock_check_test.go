@@ -107,6 +107,30 @@ func TestShortPauseIsCheckedWithoutDelayingAWrite(t *testing.T) {
 		writer.writeEach("b")
 		f.getClock("node0").IsCutOff.Store(false)
 		time.Sleep(10 * time.Second)
+		require.Positive(t, writer.checkCount.Load())
+	})
+}
+
+func TestEachOfTwoShortPausesIsCheckedAtOnce(t *testing.T) {
+	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		for count := range 2 {
+			f.getClock("node0").StandStill(60 * time.Millisecond)
+			writer.writeEach("a")
+			time.Sleep(200 * time.Millisecond)
+			require.Len(t, f.getClock("node0").ListSteps(0), count+1)
+		}
+	})
+}
+
+func TestPauseThatNoReplyHasShownIsCheckedOnceItIsListed(t *testing.T) {
+	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		writer.writeEach("a")
+		time.Sleep(time.Second)
+		f.getClock("node0").StandStill(5 * time.Millisecond)
+		require.NoError(t, f.getClock("node0").ConfirmThrough(f.ctx, 0))
+		time.Sleep(time.Millisecond)
 		require.EqualValues(t, 1, writer.checkCount.Load())
 	})
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -46,8 +44,8 @@ type Writer struct {
 	maintenanceDone chan struct{}
 	wakeMaintenance chan struct{}
 	wakeClockCheck  chan struct{}
-	// differenceChecks limits the clock checks for small differences.
-	differenceChecks rate.Sometimes
+	// differenceSeen signals a member's time that differs by more than maxUncheckedDifference.
+	differenceSeen chan struct{}
 	// ownSegments lists, oldest first, this Writer's segments that may be open in the
 	// catalog. Only the maintenance goroutine uses it while that runs.
 	ownSegments []id.Segment
@@ -83,18 +81,18 @@ type Writer struct {
 func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callbacks Callbacks) (*Writer, error) {
 	end := GetEnd(volume)
 	w := &Writer{
-		client:           c,
-		callbacks:        callbacks,
-		volumeID:         volume.ID,
-		epoch:            volume.Epoch,
-		maintenanceDone:  make(chan struct{}),
-		wakeMaintenance:  make(chan struct{}, 1),
-		wakeClockCheck:   make(chan struct{}, 1),
-		differenceChecks: rate.Sometimes{Interval: minDifferenceInterval},
-		volume:           volume,
-		segment:          &activeSegment{},
-		queue:            batchQueue{durable: end - 1, next: end},
-		reported:         end - 1,
+		client:          c,
+		callbacks:       callbacks,
+		volumeID:        volume.ID,
+		epoch:           volume.Epoch,
+		maintenanceDone: make(chan struct{}),
+		wakeMaintenance: make(chan struct{}, 1),
+		wakeClockCheck:  make(chan struct{}, 1),
+		differenceSeen:  make(chan struct{}, 1),
+		volume:          volume,
+		segment:         &activeSegment{},
+		queue:           batchQueue{durable: end - 1, next: end},
+		reported:        end - 1,
 	}
 	err := retry.UntilSuccess(ctx, func() error { return markIfFatal(w.switchSegment(ctx, segmentGoal{minCount: quorumSize})) })
 	if err != nil {
@@ -102,7 +100,7 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 	}
 	ctx, w.stopMaintenance = context.WithCancel(context.Background())
 	go w.runMaintenance(ctx)
-	go w.runClockChecks(ctx)
+	go w.runClockChecks(ctx, c.clock.GetStepSignal())
 	return w, nil
 }
 

@@ -55,6 +55,9 @@ func (m *Manual) ListSteps(after clock.StepNumber) clock.StepList {
 // SuspectsStep implements clock.Tracker.
 func (*Manual) SuspectsStep() bool { return false }
 
+// GetStepSignal implements clock.Tracker. It signals no step.
+func (*Manual) GetStepSignal() <-chan struct{} { return nil }
+
 // ConfirmThrough implements clock.Tracker. The clock follows its steps at once.
 func (*Manual) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
 
@@ -113,6 +116,9 @@ func (Virtual) ConfirmThrough(context.Context, clock.Timestamp) error { return n
 
 // SuspectsStep implements clock.Tracker.
 func (Virtual) SuspectsStep() bool { return false }
+
+// GetStepSignal implements clock.Tracker. It signals no step.
+func (Virtual) GetStepSignal() <-chan struct{} { return nil }
 
 // ListSteps implements clock.Tracker.
 func (Virtual) ListSteps(clock.StepNumber) clock.StepList { return nil }

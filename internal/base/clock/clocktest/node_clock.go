@@ -28,6 +28,8 @@ type NodeClock struct {
 	// pause is how long the clock has stood still since pauseTime, unnoticed.
 	pause     time.Duration
 	pauseTime clock.Timestamp
+	// pauseSignal, if not nil, is closed when the next pause is listed.
+	pauseSignal chan struct{}
 }
 
 // NewNodeClock returns the clock of a new process, which knows no earlier step.
@@ -53,6 +55,10 @@ func (c *NodeClock) setLagging(isLagging bool) {
 	if c.pause != 0 && !isLagging {
 		window := clock.Interval{Earliest: c.pauseTime.Add(-time.Second), Latest: c.exact.ReadWall().Add(-c.pause)}
 		c.steps, c.pause = c.steps.AddLocalStep(window, c.pause), 0
+		if c.pauseSignal != nil {
+			close(c.pauseSignal)
+			c.pauseSignal = nil
+		}
 	}
 }
 
@@ -96,6 +102,16 @@ func (c *NodeClock) ConfirmThrough(context.Context, clock.Timestamp) error {
 	c.setLagging(false)
 	c.HasWallJumped.Store(false)
 	return nil
+}
+
+// GetStepSignal implements clock.Tracker. It signals only the steps of StandStill.
+func (c *NodeClock) GetStepSignal() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pauseSignal == nil {
+		c.pauseSignal = make(chan struct{})
+	}
+	return c.pauseSignal
 }
 
 // SuspectsStep implements clock.Tracker.
