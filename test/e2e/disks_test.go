@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -111,9 +112,13 @@ func killDuringDiskCommand(t *testing.T, cluster *harness.Cluster, node, command
 	cluster.WaitUntilHealthy(t)
 }
 
-func countPackBytes(directory string) (sizeBytes int64) {
+func listPacks(directory string) []string {
 	paths, _ := filepath.Glob(filepath.Join(directory, "pool", "*.pack")) // The pattern is valid.
-	for _, path := range paths {
+	return paths
+}
+
+func countPackBytes(directory string) (sizeBytes int64) {
+	for _, path := range listPacks(directory) {
 		if info, err := os.Stat(path); err == nil {
 			sizeBytes += info.Size()
 		}
@@ -169,6 +174,23 @@ func TestNodeThatIsKilledDuringADiskChangeKeepsEveryCopy(t *testing.T) {
 	cluster.AttachVolume(t, "database", "--node", node).RequireContent(t, 0, content)
 }
 
+// countCopies returns, for each block of the incompressible content, the number of packs in directories that have it.
+func countCopies(t *testing.T, content []byte, directories []string) []int {
+	counts := make([]int, len(content)/block.Size)
+	for _, directory := range directories {
+		for _, path := range listPacks(directory) {
+			pack, err := os.ReadFile(path)
+			require.NoError(t, err)
+			for index := range counts {
+				if bytes.Contains(pack, content[index*block.Size:][:block.Size]) {
+					counts[index]++
+				}
+			}
+		}
+	}
+	return counts
+}
+
 func TestLockedClusterGivesUpNoDiskWithALastCopy(t *testing.T) {
 	t.Parallel()
 	const sizeBytes = 16 << 20
@@ -181,12 +203,24 @@ func TestLockedClusterGivesUpNoDiskWithALastCopy(t *testing.T) {
 	}
 	content := harness.GenerateBytes(sizeBytes)
 	attachment := cluster.CreateAndAttachVolume(t, "database", sizeBytes)
-	// A node selects the disk for a whole put, so it takes many puts until one reaches all three extra disks. A snapshot publishes each part.
-	const partBytes = sizeBytes / 64
-	for offset := 0; offset < sizeBytes; offset += partBytes {
-		attachment.WriteBytes(t, block.Offset(offset), content[offset:][:partBytes])
-		cluster.Run(t, "snapshot", "create", "database", "part-"+strconv.Itoa(offset))
+	extraDisks, dataDirectories := []string{getDisk("a-1"), getDisk("a-2"), getDisk("a-3")}, []string{}
+	for _, node := range cluster.ListNodes(t) {
+		dataDirectories = append(dataDirectories, node.DataDirectory)
 	}
+	// A node selects the disk for a whole put, so about one part in ten has a block only on the extra disks. A snapshot publishes the part.
+	const partBytes = sizeBytes / 256
+	writtenBytes := 0
+	for hasLastCopies := false; !hasLastCopies; writtenBytes += partBytes {
+		require.Less(t, writtenBytes, sizeBytes-partBytes, "no block has its copies only on the extra disks")
+		part := content[writtenBytes:][:partBytes]
+		attachment.WriteBytes(t, block.Offset(writtenBytes), part)
+		cluster.Run(t, "snapshot", "create", "database", "part-"+strconv.Itoa(writtenBytes))
+		otherCounts := countCopies(t, part, dataDirectories)
+		for index, count := range countCopies(t, part, extraDisks) {
+			hasLastCopies = hasLastCopies || count == len(extraDisks) && otherCounts[index] == 0
+		}
+	}
+	attachment.WriteBytes(t, block.Offset(writtenBytes), content[writtenBytes:])
 	cluster.Run(t, "volume", "detach", "database")
 	cluster.Run(t, "cluster", "lock", "--unlock-delay", "1h")
 
