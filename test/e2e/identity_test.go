@@ -129,7 +129,7 @@ func TestSecondProcessUnderANameNeverRunsBesideTheFirst(t *testing.T) {
 	waitForHealthyNodes(t, cluster, 6)
 	expected := harness.GenerateBytes(1 << 20)
 	attachment := cluster.CreateAndAttachVolume(t, "db", len(expected), "--node", "n0")
-	require.NoError(t, original.Process.Signal(syscall.SIGSTOP))
+	harness.SignalProcesses(t, syscall.SIGSTOP, original.Process.Pid)
 	for _, name := range []string{"clone", "moved-clone"} {
 		harness.RunProgram(t, "cp", "-a", filepath.Join(cluster.Directory, "original"), filepath.Join(cluster.Directory, name))
 	}
@@ -148,7 +148,7 @@ func TestSecondProcessUnderANameNeverRunsBesideTheFirst(t *testing.T) {
 	attachment.RequireContent(t, 0, expected)
 
 	// A paused process cannot be told from a dead one. Its clone lacks the last writes.
-	require.NoError(t, original.Process.Signal(syscall.SIGSTOP))
+	harness.SignalProcesses(t, syscall.SIGSTOP, original.Process.Pid)
 	startNodeProcess(t, cluster, "n0", "moved-clone", addresses[3]).waitForLog(t, "node is ready")
 	require.NoError(t, original.Process.Signal(syscall.SIGCONT))
 	original.waitForLog(t, refusal)

@@ -150,9 +150,7 @@ func (c *damagedCluster) replaceOnlyHolders(t *testing.T, release *harness.Clust
 			pids = append(pids, c.current.GetNode(t, name).PID)
 		}
 	}
-	for _, pid := range pids {
-		require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
-	}
+	harness.SignalProcesses(t, syscall.SIGSTOP, pids...)
 	for _, name := range c.onlyHolders {
 		if node := c.extraNodes[name]; node != nil {
 			node.stopProcess(t, syscall.SIGKILL)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/testenv"
@@ -161,8 +162,32 @@ func (c *Cluster) SignalNodes(t testing.TB, signal syscall.Signal, names ...stri
 	t.Helper()
 	selected := c.selectRunningNodes(t, names)
 	require.Len(t, selected, len(names), "not all of %q are running", names)
+	var processIDs []int
 	for _, node := range selected {
-		require.NoError(t, syscall.Kill(node.PID, signal))
+		processIDs = append(processIDs, node.PID)
+	}
+	SignalProcesses(t, signal, processIDs...)
+}
+
+// SignalProcesses sends signal at almost the same instant. After SIGSTOP it waits until the processes run no more code.
+func SignalProcesses(t testing.TB, signal syscall.Signal, processIDs ...int) {
+	t.Helper()
+	for _, processID := range processIDs {
+		require.NoError(t, syscall.Kill(processID, signal))
+	}
+	if signal != syscall.SIGSTOP {
+		return
+	}
+	// The other threads continue until one has been scheduled to take the signal. That one interrupts them before it stops.
+	for _, processID := range processIDs {
+		WaitUntil(t, "a thread of the process has stopped", func() bool {
+			threads, err := procfs.AllThreads(processID)
+			require.NoError(t, err)
+			return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+				stat, err := thread.Stat()
+				return err == nil && stat.State == "T"
+			})
+		})
 	}
 }
 

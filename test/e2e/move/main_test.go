@@ -100,7 +100,7 @@ func (f *fixture) getLink(t *testing.T) harness.Node {
 // cutLink drops all traffic between a and b, without closing a connection, until heal is called.
 func (f *fixture) cutLink(t *testing.T) (heal func()) {
 	pid := f.getLink(t).PID
-	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	harness.SignalProcesses(t, syscall.SIGSTOP, pid)
 	heal = func() { require.NoError(t, syscall.Kill(pid, syscall.SIGCONT)) }
 	t.Cleanup(heal)
 	return heal
