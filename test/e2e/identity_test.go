@@ -53,6 +53,14 @@ func (p *nodeProcess) waitForLog(t *testing.T, text string) {
 	harness.WaitUntil(t, "the node has logged "+text, func() bool { return p.hasLogged(t, text) })
 }
 
+// waitUntilReady must precede a status request after a cold start, which fails if no node answers within its timeout.
+func waitUntilReady(t *testing.T, processes []*nodeProcess) {
+	t.Helper()
+	for _, process := range processes {
+		process.waitForLog(t, "node is ready")
+	}
+}
+
 func (p *nodeProcess) hasLogged(t *testing.T, text string) bool {
 	log, err := os.ReadFile(p.logPath)
 	require.NoError(t, err)

@@ -123,6 +123,7 @@ func TestClientFollowsAChangeOfEveryAddress(t *testing.T) {
 	for index := range nodes {
 		startAtNewAddress(index)
 	}
+	waitUntilReady(t, processes)
 	waitForHealthyNodes(t, cluster, 5)
 	cluster.ShowVolume(t, "db")
 }

@@ -144,9 +144,11 @@ func TestColdStartWithVotersAtNewAndSwappedAddresses(t *testing.T) {
 	expected, nodes := createDetachedVolume(t, cluster), cluster.ListNodes(t)
 	cluster.KillNodes(t, allNodes...)
 	addresses := append(testenv.AllocateAddresses(t, 2), nodes[3].Address, nodes[2].Address, nodes[0].Address)
+	var processes []*nodeProcess
 	for index, node := range nodes {
-		startNodeProcess(t, cluster, node.Name, filepath.Join("nodes", node.Name, "data"), addresses[index])
+		processes = append(processes, startNodeProcess(t, cluster, node.Name, filepath.Join("nodes", node.Name, "data"), addresses[index]))
 	}
+	waitUntilReady(t, processes)
 	waitForHealthyNodes(t, cluster, len(nodes))
 	cluster.AttachVolume(t, "db").RequireContent(t, 0, expected)
 }

@@ -72,7 +72,10 @@ func (f fixture) listCopies(t *testing.T, names []string, content []byte) [][]st
 	copies := make([][]string, len(content)/block.Size)
 	for _, name := range names {
 		directory := filepath.Join(t.TempDir(), "pool")
-		harness.RunProgram(t, "cp", "-a", filepath.Join(f.getDataDirectory(name), "pool"), directory)
+		harness.WaitUntil(t, "no file of the running node "+name+" disappears during the copy", func() bool {
+			require.NoError(t, os.RemoveAll(directory))
+			return exec.CommandContext(t.Context(), "cp", "-a", filepath.Join(f.getDataDirectory(name), "pool"), directory).Run() == nil
+		})
 		store, err := blockstore.Open(blockstore.Config{Directories: []string{directory}})
 		require.NoError(t, err)
 		for index := range copies {
