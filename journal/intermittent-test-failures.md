@@ -105,7 +105,7 @@ A second model then forced each clock fault just before the three writes, three 
 
 Reading excluded the other causes. A slew moves the wall clock and the monotonic one alike. The test uses no device, and so no page cache, and the block caches are keyed by hash.
 Each partial write has its own block and a time in nanoseconds, and a fence publishes the whole log before the restore, so no attach replays the third write.
-So a clock error below the 100 ms that members tolerate is the only known way to this symptom. That it occurred on that machine remains unproven.
+So a clock error below the 100 ms that members tolerate is the only known way to this symptom. That it occurred on that machine remains unproven. [Small clock faults](small-clock-faults.md) no longer have this effect.
 
 ## A declaration that waited for the quorum that waited for it
 
@@ -148,6 +148,7 @@ The suspect was the [longer congestion](capped-disks.md). But the builds before 
 
 `TestLockedClusterGivesUpNoDiskWithALastCopy` once saw the removal succeed. It assumed that one write of 16 MiB leaves some block only on three extra disks, but a node selects the disk for a whole put, and there are few.
 In 80 concurrent runs, 23 removals were accepted, and each of those volumes read back whole without the three disks. So the product was right. The test now publishes 64 parts separately, keeps its assertions, and passed 30 of 30 runs.
+That made the precondition likely, but not certain. The test now writes parts until the pack files show a block on the three extra disks and nowhere else.
 
 ## A comparison during a test's sweeps
 
@@ -156,3 +157,23 @@ The recorded summaries then matched nothing, and the repair compared in full. Th
 Waiting after the sweeps instead, for the watch of the record, was the wrong guess: 9 of 80 runs failed.
 
 **Still open:** 4 of 300 runs then read 962,560 bytes, against the limit of 960,000. In the traced ones, both other owners compared before the restarted one had caught up, and none compared in full. The limit is unchanged.
+
+## Process tests in loops
+
+`TestNodeThatIsKilledDuringADiskChangeKeepsEveryCopy` failed in CI and in the first run of a loop. The cause was [in the product](disk-changes.md#a-crash-at-each-step).
+
+`TestColdStartWithVotersAtNewAndSwappedAddresses` failed once, with 550 runnable threads on 8 cores. It asked for the status while its nodes were still starting, and that command gives up after 15 s.
+It now waits until they are ready, as does the other test that starts all nodes itself.
+
+Reading found two more assumptions, which no run has violated:
+
+| Assumption | Change |
+| --- | --- |
+| A process is paused when `kill` returns. Its other threads run until one takes `SIGSTOP`. | The harness waits for a stopped thread. |
+| `cp -a` succeeds on the pool of a running node, whose temporary files come and go. | The test repeats the copy. |
+
+### Sessions share the cores
+
+The kernel's autogroups give each session an equal share of a busy core. Every node of `dev up` has its own session, while `go test`, all test binaries and their other children have one together.
+Beside about 30 local clusters on 8 cores, `test/formats`, whose nodes are plain children, took 797 s. In CI, `test/e2e` ran 32 tests at once, and so 160 such sessions beside three other packages.
+It now runs one test for every three cores. No failure in CI is proven to have had this cause.
