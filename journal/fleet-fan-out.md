@@ -117,5 +117,5 @@ By accident, my script started `volume attach` for all 4,000 attached volumes at
 The catalog lost its leader, and on every node at least one command failed at its timeout of a minute. The cluster was healthy again without help. A group restore that began meanwhile took 103 s.
 With 400 commands at a time, the same 4,000 attaches took 6 to 12 s.
 
-The probable cause is by reading only: a client pings a further endpoint every 25 ms, each with a handshake and a linearizable read, and nothing admits fewer of them when the voters are late. Not fixed.
+I suspected the linearizable read of each ping. The cause was the handshakes, which [are now limited](command-admission.md).
 Such overload also showed when 380 generators detached and deleted 3,800 volumes together. That took 2 s in the clusters of ten, 20 s beside a rack's repair, and 57 s beside the removal of a zone.

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxPendingConnections = 4096
+	maxPendingConnections = 8192
 	acceptRetryDelay      = 100 * time.Millisecond
 )
 
@@ -40,7 +40,7 @@ func NewMux(listener net.Listener, config *tls.Config, logger *slog.Logger) *Mux
 	lifetime, cancel := context.WithCancel(context.Background())
 	mux := &Mux{
 		listener: listener,
-		config:   offerHTTP2ToGRPC(config),
+		config:   configureServices(config),
 		logger:   cmp.Or(logger, slog.New(slog.DiscardHandler)),
 		lifetime: lifetime,
 		cancel:   cancel,
@@ -49,14 +49,20 @@ func NewMux(listener net.Listener, config *tls.Config, logger *slog.Logger) *Mux
 	return mux
 }
 
-func offerHTTP2ToGRPC(base *tls.Config) *tls.Config {
+// configureServices offers HTTP/2 to the gRPC services, and limits the handshakes of the API before their key exchange.
+func configureServices(base *tls.Config) *tls.Config {
 	config, grpcConfig := base.Clone(), base.Clone()
 	grpcConfig.NextProtos = []string{"h2"}
+	apiHandshakes := newHandshakeLimiter()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if service := pki.Service(hello.ServerName); service == pki.ServiceAPI || service == pki.ServiceCatalogClient {
+		switch pki.Service(hello.ServerName) {
+		case pki.ServiceAPI:
+			return grpcConfig, apiHandshakes.waitForAdmission(hello.Context(), hello.Conn)
+		case pki.ServiceCatalogClient:
 			return grpcConfig, nil
+		default:
+			return config, nil
 		}
-		return config, nil
 	}
 	return config
 }

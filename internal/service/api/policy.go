@@ -17,6 +17,8 @@ type methodRule struct {
 	isAudited bool
 	// worksWhileStarting admits requests before the node has reached the catalog.
 	worksWhileStarting bool
+	// skipsAdmission is for pings, whose delay would move requests to other nodes, and for the methods that unblock other requests.
+	skipsAdmission bool
 	// ordersAttempts refuses a delayed attempt of a request that its client has repeated. It
 	// is for the methods that could undo a later change that no precondition covers.
 	ordersAttempts bool
@@ -32,16 +34,16 @@ var (
 // policy lists who may call each method. SetRetention, SetHold, SetClusterHold,
 // DeleteStandby and DeleteSnapshot further reserve for administrators the requests that destroy history.
 var policy = map[string]methodRule{
-	varvev1.ClusterService_Ping_FullMethodName:           {roles: observers, worksWhileStarting: true},
+	varvev1.ClusterService_Ping_FullMethodName:           {roles: observers, worksWhileStarting: true, skipsAdmission: true},
 	varvev1.ClusterService_GetStatus_FullMethodName:      {roles: observers, worksWhileStarting: true},
 	varvev1.ClusterService_CheckStop_FullMethodName:      {roles: observers, worksWhileStarting: true},
 	varvev1.ClusterService_CollectGarbage_FullMethodName: {roles: operators, isAudited: true},
 	varvev1.ClusterService_Scrub_FullMethodName:          {roles: operators, isAudited: true},
 	varvev1.ClusterService_SetMaintenance_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
-	varvev1.ClusterService_RemoveNode_FullMethodName:     {roles: administrators, isAudited: true, worksWhileStarting: true},
+	varvev1.ClusterService_RemoveNode_FullMethodName:     {roles: administrators, isAudited: true, worksWhileStarting: true, skipsAdmission: true},
 	varvev1.ClusterService_AddDisk_FullMethodName:        {roles: administrators, isAudited: true},
 	varvev1.ClusterService_RemoveDisk_FullMethodName:     {roles: administrators, isAudited: true},
-	varvev1.ClusterService_CreateCatalog_FullMethodName:  {roles: administrators, isAudited: true, worksWhileStarting: true},
+	varvev1.ClusterService_CreateCatalog_FullMethodName:  {roles: administrators, isAudited: true, worksWhileStarting: true, skipsAdmission: true},
 
 	varvev1.VolumeService_GetVolume_FullMethodName:      {roles: observers},
 	varvev1.VolumeService_ListVolumes_FullMethodName:    {roles: observers},

@@ -76,12 +76,13 @@ type Config struct {
 type Server struct {
 	*grpc.Server
 	config       Config
+	limiter      requestLimiter
 	requestCount *prometheus.CounterVec
 }
 
 // NewServer returns a server with all services registered.
 func NewServer(config Config) *Server {
-	s := &Server{config: config}
+	s := &Server{config: config, limiter: newRequestLimiter()}
 	s.requestCount = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "varve_api_requests_total", Help: "Finished API requests.",
 	}, []string{"method", "code"})
@@ -134,6 +135,11 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 
 func (s *Server) serveRequest(ctx context.Context, method string, request any, handle func() error) (err error) {
 	defer func() { s.requestCount.WithLabelValues(path.Base(method), status.Code(err).String()).Inc() }()
+	release, err := s.limiter.admitRequest(ctx, method) // It precedes the checks, which a wait would outdate.
+	if err != nil {
+		return err
+	}
+	defer release()
 	rule, requester := policy[method], getCaller(ctx)
 	s.config.ExpiringCredentials.recordCall(requester.Identity, time.Now())
 	if err := s.authorizeCaller(requester, method); err != nil {
