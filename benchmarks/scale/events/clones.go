@@ -15,6 +15,8 @@ import (
 
 const cloneConcurrency = 16
 
+func getCloneName(index int) string { return fmt.Sprint("clone-", index) }
+
 // createClones creates the volumes of --volumes. It uses the API, because a process per volume would take most of the run.
 func (a *agedCluster) createClones(ctx context.Context) error {
 	if a.cloneCount == 0 {
@@ -33,7 +35,7 @@ func (a *agedCluster) createClones(ctx context.Context) error {
 	clones.SetLimit(cloneConcurrency)
 	for index := range a.cloneCount {
 		clones.Go(func() error {
-			_, err := api.CloneVolume(ctx, &varvev1.CloneVolumeRequest{Source: source, Name: fmt.Sprint("clone-", index)})
+			_, err := api.CloneVolume(ctx, &varvev1.CloneVolumeRequest{Source: source, Name: getCloneName(index)})
 			return err
 		})
 	}

@@ -16,6 +16,7 @@ const (
 	metricStoredCopies    = "varve_blockstore_stored_blocks_total"
 	metricRelocatedCopies = "varve_blockstore_relocated_blocks_total"
 	metricPackWrites      = "varve_blockstore_written_bytes_total"
+	metricCheckedCopies   = "varve_repair_checked_copies_total"
 	metricGarbageBytes    = "varve_blockstore_garbage_bytes"
 	// The kernel counts these. The first two include sockets, and omit asynchronous disk I/O. The disk counters are zero on tmpfs.
 	metricReadBytes, metricWrittenBytes         = "rchar", "wchar"

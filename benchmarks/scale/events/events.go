@@ -30,10 +30,10 @@ const (
 	checkedReadCount = 1000
 	// A cycle starts when one block in garbageDivisor is garbage.
 	garbageDivisor = 25
-	// The events from firstRemovalEvent on leave fewer nodes, so they run only on request.
-	firstRemovalEvent = "lost-node"
-	fillEvent         = "fill"
-	rowFormat         = "%-18v %8v %8v %8v %8v %8v %9v %10v %8v %9v %8v %7v %7v %6v\n"
+	// The events from firstOptionalEvent on need further flags or leave fewer nodes, so they run only on request.
+	firstOptionalEvent = "commands"
+	fillEvent          = "fill"
+	rowFormat          = "%-18v %8v %8v %8v %8v %8v %9v %10v %8v %9v %8v %7v %7v %6v\n"
 )
 
 // agedCluster is a cluster with volumes of distinct blocks.
@@ -42,6 +42,8 @@ type agedCluster struct {
 	probes probeSet
 	// volumeBlockCounts has the size of each volume "fill-INDEX", whose tag is INDEX + 1.
 	volumeBlockCounts []uint64
+	// scrubResult belongs to the scrub of the last startScrubCount.
+	scrubResult chan error
 }
 
 // event is measured from the start of run until the cluster is healthy.
@@ -66,8 +68,10 @@ var events = []event{
 	{name: "all-crash", prepare: (*agedCluster).crashAllNodes, run: (*agedCluster).startAllNodes},
 	{name: "status", run: runClusterCommand("status")},
 	{name: "scrub", run: runClusterCommand("scrub")},
+	{name: "scrub-count", prepare: (*agedCluster).startScrubCount, run: func(a *agedCluster, _ context.Context) error { return <-a.scrubResult }},
 	{name: "empty-disk", prepare: (*agedCluster).emptyDisk, run: startNodes(1)},
-	{name: firstRemovalEvent, prepare: (*agedCluster).emptyDisk, run: func(a *agedCluster, ctx context.Context) error { return a.removeLastNodes(ctx, 1) }},
+	{name: firstOptionalEvent, run: (*agedCluster).runSimultaneousCommands},
+	{name: "lost-node", prepare: (*agedCluster).emptyDisk, run: func(a *agedCluster, ctx context.Context) error { return a.removeLastNodes(ctx, 1) }},
 	{name: "all-crash-one-lost", prepare: (*agedCluster).crashAllNodes, run: (*agedCluster).startAllButDestroyedNode},
 	{name: "lost-zone", run: (*agedCluster).loseZone},
 }
@@ -83,6 +87,20 @@ func runClusterCommand(name string) func(*agedCluster, context.Context) error {
 	return func(a *agedCluster, ctx context.Context) error {
 		return a.runCommand(ctx, nil, "cluster", name, "--timeout", "0")
 	}
+}
+
+// startScrubCount starts a scrub, and returns when it has verified the packs and begins to count copies.
+func (a *agedCluster) startScrubCount(ctx context.Context) error {
+	before, err := a.takeSample(ctx)
+	result := make(chan error, 1)
+	a.scrubResult = result
+	go func() { result <- runClusterCommand("scrub")(a, ctx) }()
+	for current := before; err == nil && len(result) == 0 && current.sumIncrease(before, metricCheckedCopies) == 0; {
+		if err = retry.Sleep(ctx, pollInterval); err == nil {
+			current, err = a.takeSample(ctx)
+		}
+	}
+	return err
 }
 
 func stopNodes(count int, signal syscall.Signal) func(*agedCluster, context.Context) error {
@@ -215,7 +233,7 @@ func (a *agedCluster) writeVolume(ctx context.Context, name string, nodeIndex in
 	if err != nil {
 		return err
 	}
-	return a.useExport(ctx, name, uri, func(export *nbd.Client) error { return writeBlocks(ctx, export, tag, blockCount) })
+	return a.useExport(ctx, name, uri, func(export *nbd.Client) error { return a.writeBlocks(ctx, export, tag, blockCount) })
 }
 
 func (a *agedCluster) checkVolumes(ctx context.Context) error {
@@ -224,7 +242,7 @@ func (a *agedCluster) checkVolumes(ctx context.Context) error {
 		uri, err := a.attachVolume(ctx, name, 0)
 		if err == nil {
 			err = a.useExport(ctx, name, uri, func(export *nbd.Client) error {
-				_, err := checkBlocks(ctx, export, uint64(index+1), blockCount, checkedReadCount)
+				_, err := a.checkBlocks(ctx, export, uint64(index+1), blockCount, checkedReadCount)
 				return err
 			})
 		}

@@ -44,7 +44,7 @@ func (a *agedCluster) createGarbage(ctx context.Context) error {
 		return err
 	}
 	return a.useExport(ctx, name, uri, func(export *nbd.Client) error {
-		return errors.Join(writeBlocks(ctx, export, rand.Uint64(), blocksPerWrite), writeBlocks(ctx, export, rand.Uint64(), blocksPerWrite), retry.Sleep(ctx, minRetention))
+		return errors.Join(a.writeBlocks(ctx, export, rand.Uint64(), blocksPerWrite), a.writeBlocks(ctx, export, rand.Uint64(), blocksPerWrite), retry.Sleep(ctx, minRetention))
 	})
 }
 
@@ -86,7 +86,7 @@ func (a *agedCluster) missSweep(ctx context.Context) error {
 		return err
 	}
 	err = a.useExport(ctx, name, uri, func(export *nbd.Client) error {
-		err := writeBlocks(ctx, export, rand.Uint64(), blockCount)
+		err := a.writeBlocks(ctx, export, rand.Uint64(), blockCount)
 		for first := uint64(0); first < blockCount && err == nil; first += missedBlockCount {
 			err = export.Trim(ctx, block.Offset(first*block.Size), min(missedBlockCount, blockCount-first)*block.Size)
 		}

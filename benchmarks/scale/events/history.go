@@ -99,7 +99,7 @@ func (v *historyVolume) writeHistory(ctx context.Context, c *cluster) error {
 				writes.Go(func() error {
 					data, first := make([]byte, shuffledRunLength*block.Size), uint64(run)*shuffledRunLength
 					for index := range uint64(shuffledRunLength) {
-						fillBlock(data[index*block.Size:], v.getTag(pass), first+index)
+						c.fillVolumeBlock(data[index*block.Size:], v.getTag(pass), first+index)
 					}
 					return export.Write(ctx, block.Offset(first*block.Size), data)
 				})
@@ -133,7 +133,7 @@ func (v *historyVolume) measureOnce(ctx context.Context, c *cluster, repetition 
 		return err
 	}
 	err = c.useExport(ctx, v.name, uri, func(export *nbd.Client) error {
-		latencies, err := checkBlocks(ctx, export, v.getTag(v.passCount), v.blockCount, checkedReadCount)
+		latencies, err := c.checkBlocks(ctx, export, v.getTag(v.passCount), v.blockCount, checkedReadCount)
 		v.readP99s = append(v.readP99s, float64(latencies.ComputePercentiles().P99)/1e3)
 		before, sampleError := c.takeSample(ctx)
 		if err := errors.Join(err, sampleError); err != nil {

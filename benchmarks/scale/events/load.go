@@ -29,15 +29,25 @@ func fillBlock(data []byte, tag, index uint64) {
 	binary.BigEndian.PutUint64(data[8:], index+1)
 }
 
+// fillVolumeBlock is fillBlock, with the rest of the block derived from its start if --incompressible is set.
+func (o *options) fillVolumeBlock(data []byte, tag, index uint64) {
+	const headerSize = 16
+	if fillBlock(data, tag, index); o.isIncompressible {
+		var seed [32]byte
+		copy(seed[:], data[:headerSize])
+		_, _ = rand.NewChaCha8(seed).Read(data[headerSize:block.Size]) // It never fails.
+	}
+}
+
 // writeBlocks writes the first blockCount blocks, a multiple of blocksPerWrite.
-func writeBlocks(ctx context.Context, export *nbd.Client, tag, blockCount uint64) error {
+func (o *options) writeBlocks(ctx context.Context, export *nbd.Client, tag, blockCount uint64) error {
 	var writers errgroup.Group
 	for writer := range uint64(fillDepth) {
 		writers.Go(func() (err error) {
 			data := make([]byte, blocksPerWrite*block.Size)
 			for first := writer * blocksPerWrite; first < blockCount && err == nil; first += fillDepth * blocksPerWrite {
 				for index := range uint64(blocksPerWrite) {
-					fillBlock(data[index*block.Size:], tag, first+index)
+					o.fillVolumeBlock(data[index*block.Size:], tag, first+index)
 				}
 				err = export.Write(ctx, block.Offset(first*block.Size), data)
 			}
@@ -48,7 +58,7 @@ func writeBlocks(ctx context.Context, export *nbd.Client, tag, blockCount uint64
 }
 
 // checkBlocks compares readCount random blocks with those of writeBlocks.
-func checkBlocks(ctx context.Context, export *nbd.Client, tag, blockCount uint64, readCount int) (latencies bench.Histogram, err error) {
+func (o *options) checkBlocks(ctx context.Context, export *nbd.Client, tag, blockCount uint64, readCount int) (latencies bench.Histogram, err error) {
 	actual, expected := make([]byte, block.Size), make([]byte, block.Size)
 	for range readCount {
 		index, startTime := rand.Uint64N(blockCount), time.Now()
@@ -56,7 +66,7 @@ func checkBlocks(ctx context.Context, export *nbd.Client, tag, blockCount uint64
 			return latencies, err
 		}
 		latencies.RecordLatency(time.Since(startTime))
-		if fillBlock(expected, tag, index); !bytes.Equal(actual, expected) {
+		if o.fillVolumeBlock(expected, tag, index); !bytes.Equal(actual, expected) {
 			return latencies, fmt.Errorf("block %d starts with %x, expected %x", index, actual[:16], expected[:16])
 		}
 	}

@@ -22,18 +22,20 @@ import (
 )
 
 type options struct {
-	cloneCount            int
-	binaryPath, directory string
-	keptDirectory         string
-	nodeCount, zoneCount  int
-	evictsIndexes         bool
-	nodeArguments         []string
-	millionsOfCopies      []float64
-	eventNames            []string
-	metricNames           []string
-	probeRate             float64
-	eventTimeout          time.Duration
-	keepsDirectory        bool
+	cloneCount, commandCount int
+	commandsPerClient        int
+	binaryPath, directory    string
+	keptDirectory            string
+	nodeCount, zoneCount     int
+	isIncompressible         bool
+	evictsIndexes            bool
+	nodeArguments            []string
+	millionsOfCopies         []float64
+	eventNames               []string
+	metricNames              []string
+	probeRate                float64
+	eventTimeout             time.Duration
+	keepsDirectory           bool
 }
 
 func main() { program.RunCommand(newCommand()) }
@@ -64,6 +66,8 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.directory, "dir", os.TempDir(), "directory in which the cluster is created")
 	flags.IntVar(&o.nodeCount, "nodes", 6, "node processes")
 	flags.IntVar(&o.cloneCount, "volumes", 0, "further small volumes, which are detached")
+	flags.IntVar(&o.commandCount, "commands", 4000, "simultaneous attach commands of the event commands, spread over --volumes")
+	flags.IntVar(&o.commandsPerClient, "commands-per-client", 1, "commands of that event that share a client, as in the CSI driver")
 	flags.StringSliceVar(&o.nodeArguments, "node-flags", nil, "further flags of the nodes, such as --repair-rate=1Gbit")
 	flags.StringSliceVar(&o.metricNames, "metrics", nil, "counters whose increase over all nodes is printed after each row")
 	flags.BoolVar(&o.keepsDirectory, "keep", false, "keep the cluster's directory, with its logs and data")
@@ -71,11 +75,12 @@ func newCommand() *cobra.Command {
 	flags = command.Flags()
 	flags.StringVar(&o.keptDirectory, "resume", "", "continue with the first --nodes nodes of this directory from --keep, and keep it")
 	flags.BoolVar(&o.evictsIndexes, "uncached", false, "evict the hash indexes from the page cache ten times a second")
+	flags.BoolVar(&o.isIncompressible, "incompressible", false, "fill with random blocks, of which each copy takes 4 KiB")
 	flags.Float64SliceVar(&o.millionsOfCopies, "sizes", []float64{0.3, 3}, "millions of copies per node; each takes about 200 bytes")
-	flags.StringSliceVar(&o.eventNames, "events", listEventNames()[:slices.Index(listEventNames(), firstRemovalEvent)], "events to measure at each size, in order, from "+strings.Join(listEventNames(), ","))
+	flags.StringSliceVar(&o.eventNames, "events", listEventNames()[:slices.Index(listEventNames(), firstOptionalEvent)], "events to measure at each size, in order, from "+strings.Join(listEventNames(), ","))
 	flags.Float64Var(&o.probeRate, "probe-rate", 208, "commits per second on each of the first three nodes; 0 leaves the cluster idle")
 	flags.DurationVar(&o.eventTimeout, "event-timeout", 20*time.Minute, "longest time of one event")
-	command.AddCommand(newSteadyCommand(&o), newHistoryCommand(&o))
+	command.AddCommand(newSteadyCommand(&o), newHistoryCommand(&o), newAttachCommand(&o))
 	return command
 }
 

@@ -1,10 +1,12 @@
 package timeindex
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
 )
 
 // benchmarkBlockCount is a 4 GiB volume, whose map fits the default cache.
@@ -49,6 +51,37 @@ func BenchmarkPublish(b *testing.B) {
 				f.finishMerges()
 			}
 			b.ReportMetric(float64(f.blocks.GetCounters().PutBytes-before)/float64(b.N), "put-B/op")
+		})
+	}
+}
+
+// BenchmarkTrimStep counts the uncached work of one periodic trim, in the steady state of histories that retain 3 and 300 such steps.
+func BenchmarkTrimStep(b *testing.B) {
+	const blockCount, stepWriteCount = 1 << 18, 10_000
+	for _, retainedStepCount := range []int{3, 300} {
+		b.Run(fmt.Sprint(retainedStepCount, " steps"), func(b *testing.B) {
+			f := newFixture(b, defaultGeometry, noCache)
+			f.publishChange(Change{Entries: f.makeSequentialWrites(blockCount)})
+			var getCount, putBytes int64
+			runStep := func() {
+				b.StopTimer()
+				f.publishChange(Change{Entries: f.makeRandomWrites(stepWriteCount, blockCount)})
+				f.finishMerges()
+				before := f.blocks.GetCounters()
+				b.StartTimer()
+				f.publishChange(Change{TrimBefore: max(f.now-clock.Timestamp(retainedStepCount*stepWriteCount), 0)})
+				getCount += f.blocks.GetCounters().GetCount - before.GetCount
+				putBytes += f.blocks.GetCounters().PutBytes - before.PutBytes
+			}
+			for range retainedStepCount + 1 {
+				runStep()
+			}
+			getCount, putBytes = 0, 0
+			for b.Loop() {
+				runStep()
+			}
+			b.ReportMetric(float64(getCount)/float64(b.N), "gets/op")
+			b.ReportMetric(float64(putBytes)/float64(b.N), "put-B/op")
 		})
 	}
 }
