@@ -9,7 +9,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -69,7 +68,7 @@ func (w *Writer) encodeRequestLocked(sent *batch) appendRequest {
 
 // checkMemberTime returns errClockMismatch unless the member has replied between sentAt and the present.
 func (w *Writer) checkMemberTime(memberTime clock.Interval, sentAt clock.Timestamp) error {
-	now := w.client.clock.ReadInterval().Latest
+	lastStep, now := w.client.clock.ListSteps(0).GetLastNumber(), w.client.clock.ReadInterval().Latest
 	differsBy := func(limit time.Duration) bool {
 		return !memberTime.Overlaps(clock.Interval{Earliest: sentAt.Add(-limit), Latest: now.Add(limit)})
 	}
@@ -77,7 +76,10 @@ func (w *Writer) checkMemberTime(memberTime clock.Interval, sentAt clock.Timesta
 		return fmt.Errorf("%w: member time %s, expected %s to %s", errClockMismatch, memberTime.Midpoint(), sentAt, now)
 	}
 	if differsBy(maxUncheckedDifference) {
-		notify.Send(w.differenceSeen)
+		select {
+		case w.differenceSeen <- lastStep:
+		default:
+		}
 	}
 	return nil
 }
@@ -92,7 +94,10 @@ func (w *Writer) runClockChecks(ctx context.Context, stepListed <-chan struct{})
 		case <-w.wakeClockCheck:
 		case <-stepListed:
 			stepListed, differenceSeen = w.client.clock.GetStepSignal(), w.differenceSeen
-		case <-differenceSeen:
+		case lastStep := <-differenceSeen:
+			if len(w.client.clock.ListSteps(lastStep)) > 0 {
+				continue // That step explains the difference, and has its own check.
+			}
 			differenceSeen, intervalEnded = nil, time.After(minDifferenceInterval)
 		case <-intervalEnded:
 			differenceSeen = w.differenceSeen

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -44,8 +45,8 @@ type Writer struct {
 	maintenanceDone chan struct{}
 	wakeMaintenance chan struct{}
 	wakeClockCheck  chan struct{}
-	// differenceSeen signals a member's time that differs by more than maxUncheckedDifference.
-	differenceSeen chan struct{}
+	// differenceSeen has the clock's last step when a member's time differed by more than maxUncheckedDifference.
+	differenceSeen chan clock.StepNumber
 	// ownSegments lists, oldest first, this Writer's segments that may be open in the
 	// catalog. Only the maintenance goroutine uses it while that runs.
 	ownSegments []id.Segment
@@ -88,7 +89,7 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 		maintenanceDone: make(chan struct{}),
 		wakeMaintenance: make(chan struct{}, 1),
 		wakeClockCheck:  make(chan struct{}, 1),
-		differenceSeen:  make(chan struct{}, 1),
+		differenceSeen:  make(chan clock.StepNumber, 1),
 		volume:          volume,
 		segment:         &activeSegment{},
 		queue:           batchQueue{durable: end - 1, next: end},
