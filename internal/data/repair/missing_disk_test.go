@@ -70,9 +70,8 @@ func TestCheckAfterThreeLossesWaitsForAMissingDisk(t *testing.T) {
 func TestCheckAfterThreeCrashesWaitsForAMissingDisk(t *testing.T) {
 	t.Parallel()
 	checkMissingDisk(t, func(f *fixture, holders []id.Node) {
-		for _, name := range holders[:3] {
-			require.NoError(f.t, f.getService(name).diskLosses.addNodes(f.ctx, lossByCrash, name))
-		}
+		// One transaction records all three, because the pool is repaired, and the resolver would clear one or two without a walk.
+		require.NoError(f.t, f.getService(holders[0]).diskLosses.addNodes(f.ctx, lossByCrash, holders[:3]...))
 	})
 }
 
