@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -14,31 +15,33 @@ import (
 )
 
 func TestCycleWithoutSpaceForMarksDeletesAllGarbage(t *testing.T) {
-	f := newFixture(t, func(config *Config) {
-		config.spoolBufferCount = 32
-		config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate {
-				return unix.ENOSPC
-			}
-			return nil
-		}))
-	})
-	live, garbage := f.generateBlocks(100), f.generateBlocks(100)
-	volume := f.createVolume(live)
-	f.putBlocks(garbage)
-	garbageCount := f.countCopies(garbage)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, func(config *Config) {
+			config.spoolBufferCount = 32
+			config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpCreate {
+					return unix.ENOSPC
+				}
+				return nil
+			}))
+		})
+		live, garbage := f.generateBlocks(100), f.generateBlocks(100)
+		volume := f.createVolume(live)
+		f.putBlocks(garbage)
+		garbageCount := f.countCopies(garbage)
 
-	report := f.runCycle()
-	require.Empty(t, report.Problems)
-	require.Zero(t, f.countCopies(garbage))
-	require.EqualValues(t, garbageCount, report.Deleted.BlockCount)
-	require.NoError(t, f.checkCopies(live))
-	require.NoError(t, f.checkImage(volume.Root, 10, live))
-	var storedCount uint64
-	for _, node := range f.ListNodes() {
-		storedCount += node.Store.GetUsage().BlockCount
-	}
-	require.Equal(t, storedCount, report.Live.BlockCount+report.History.BlockCount, "each copy counts in one pass")
+		report := f.runCycle()
+		require.Empty(t, report.Problems)
+		require.Zero(t, f.countCopies(garbage))
+		require.EqualValues(t, garbageCount, report.Deleted.BlockCount)
+		require.NoError(t, f.checkCopies(live))
+		require.NoError(t, f.checkImage(volume.Root, 10, live))
+		var storedCount uint64
+		for _, node := range f.ListNodes() {
+			storedCount += node.Store.GetUsage().BlockCount
+		}
+		require.Equal(t, storedCount, report.Live.BlockCount+report.History.BlockCount, "each copy counts in one pass")
+	})
 }
 
 func TestPassesOverFailingSpoolReturnEveryMarkOnce(t *testing.T) {

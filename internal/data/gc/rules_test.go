@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -164,16 +165,18 @@ func TestCycleRaisesTheGCRevisionAfterItsFloor(t *testing.T) {
 }
 
 func TestCycleDeletesNothingUnlessItsSweepIsPrepared(t *testing.T) {
-	f := newFixture(t)
-	garbage := f.generateBlocks(10)
-	f.putBlocks(garbage)
-	c := f.newCycle()
-	f.runSteps(c.raiseGeneration, c.raiseFloor, c.readRoots, c.beginSessions, c.markShards)
-	config := *c.config
-	c.config, config.PrepareSweep = &config, func(context.Context) error { return context.DeadlineExceeded }
-	require.ErrorIs(t, c.sweepNodes(f.ctx), context.DeadlineExceeded)
-	require.Equal(t, 3*len(garbage), f.countCopies(garbage))
-	config.PrepareSweep = func(context.Context) error { return nil }
-	f.runSteps(c.sweepNodes)
-	require.Zero(t, f.countCopies(garbage))
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		garbage := f.generateBlocks(10)
+		f.putBlocks(garbage)
+		c := f.newCycle()
+		f.runSteps(c.raiseGeneration, c.raiseFloor, c.readRoots, c.beginSessions, c.markShards)
+		config := *c.config
+		c.config, config.PrepareSweep = &config, func(context.Context) error { return context.DeadlineExceeded }
+		require.ErrorIs(t, c.sweepNodes(f.ctx), context.DeadlineExceeded)
+		require.Equal(t, 3*len(garbage), f.countCopies(garbage))
+		config.PrepareSweep = func(context.Context) error { return nil }
+		f.runSteps(c.sweepNodes)
+		require.Zero(t, f.countCopies(garbage))
+	})
 }
