@@ -77,6 +77,7 @@ func (n *modelNode) runSteps(duration time.Duration) (result modelResult) {
 			n.scheduler.ObserveLatency(StageWriter, latency)
 		}
 		time.Sleep(modelStep)
+		synctest.Wait() // A grant that is due at this instant would race with the next step.
 	}
 	slices.Sort(latencies)
 	result.p99 = float64(latencies[len(latencies)*99/100])
