@@ -101,6 +101,7 @@ func (c *compactor) rewritePacks(task *backgroundTask, selectForGarbage packSele
 	selected := c.appenders.sealPacks(c.selectPacks(selectForGarbage))
 	c.checkpoints.barrier.Unlock()
 
+	defer c.space.endRelocations(selected...)
 	var emptied, damaged []*pack
 	var copiedBytes uint64
 	var removalError error
@@ -119,7 +120,8 @@ func (c *compactor) rewritePacks(task *backgroundTask, selectForGarbage packSele
 			emptied, copiedBytes = nil, 0
 		}
 		if liveBytes > 0 && p.disk != nil {
-			if _, err := c.packs.visitRecords(task, p, p.size.Load(), c.relocateRecords); err != nil {
+			relocate := func(scanned []scannedRecord) error { return c.relocateRecords(p, scanned) }
+			if _, err := c.packs.visitRecords(task, p, p.size.Load(), relocate); err != nil {
 				return errors.Join(err, c.removePacks(task, emptied))
 			}
 		}
@@ -150,7 +152,7 @@ func (c *compactor) resolveDamagedPacks(task *backgroundTask, damaged []*pack) e
 
 // relocateRecords copies the intact records that the index references to an
 // active pack, with their current stamps. Stamp records are not copied.
-func (c *compactor) relocateRecords(scanned []scannedRecord) error {
+func (c *compactor) relocateRecords(source *pack, scanned []scannedRecord) error {
 	scanned = slices.DeleteFunc(scanned, func(r scannedRecord) bool { return len(r.payload) == 0 })
 	hashes := collectHashes(scanned, func(r *scannedRecord) block.Hash { return r.hash })
 	return c.updater.updateEntries(hashes, func(current []indexEntry) error {
@@ -160,6 +162,7 @@ func (c *compactor) relocateRecords(scanned []scannedRecord) error {
 			if entry := current[i]; entry.location == r.location && r.isPayloadIntact() {
 				r.stamp = entry.Stamp
 				records, changes = append(records, r.record), append(changes, indexChange{before: entry, after: entry})
+				c.space.addRelocation(source, r.getSize())
 			}
 		}
 		c.metrics.relocatedBlocks.Add(float64(len(records)))
@@ -182,6 +185,7 @@ func (c *compactor) removePacks(task *backgroundTask, packs []*pack) error {
 		if err := c.packs.removePackGradually(task, p); err != nil && failure == nil {
 			failure = fmt.Errorf("%w: %w", errPackNotRemoved, err)
 		}
+		c.space.endRelocations(p)
 		if err := task.yield(); err != nil {
 			return err
 		}

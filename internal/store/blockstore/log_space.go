@@ -7,7 +7,7 @@ const minLogFloorBytes, maxLogFloorBytes = 8 << 20, 64 << 20
 
 // SharedSpace divides the disks between the store and a write log on the file system of the first one.
 type SharedSpace struct {
-	// PoolBytes is what puts can add before the reserve, once the log has shrunk to its floor.
+	// PoolBytes is what puts can add before the reserve, once the log has shrunk to its floor and a running compaction has ended.
 	PoolBytes uint64
 	// LogTargetBytes is the log's share, half of the free space. LogLimitBytes is the size at which it would take the reserve.
 	LogTargetBytes, LogLimitBytes uint64
@@ -32,19 +32,22 @@ func (s *Store) MeasureSharedSpace(logBytes uint64) (SharedSpace, error) {
 	diskReserveBytes := e.space.limits.reserveBytes / diskCount
 	floorBytes := min(max(diskReserveBytes/3, minLogFloorBytes), maxLogFloorBytes)
 	first := s.listDisks()[0]
+	relocatedBytes := uint64(e.space.relocatedBytes.Load()) // It can rise or fall during the next call.
 	freeBytes := e.config.getUsableSpace(first).AvailBytes
 	sharedBytes := subtractSaturating(freeBytes+e.reserves.getTailSpareBytes(first)+logBytes, diskReserveBytes)
 	space := SharedSpace{FileBytes: e.space.getFileBytes(), HasTailReserve: e.space.getAvailableBytes(tailKeepFreeBytes) > 0}
 	space.LogLimitBytes = max(floorBytes, min(sharedBytes, logBytes+subtractSaturating(freeBytes, tailKeepFreeBytes/diskCount)))
 	space.LogTargetBytes = min(max(floorBytes, sharedBytes/2), space.LogLimitBytes, logBytes+first.getUsage().AvailBytes)
+	// The copies of a compaction use the reserve. Otherwise each rewritten pack would make a nearly full pool refuse writes.
+	reserveBytes := subtractSaturating(e.space.limits.reserveBytes, max(relocatedBytes, uint64(e.space.relocatedBytes.Load())))
 	for _, d := range e.disks.readable {
-		if d == first {
-			space.PoolBytes += subtractSaturating(sharedBytes, floorBytes)
+		if spareBytes := e.reserves.getTailSpareBytes(d); d == first {
+			space.PoolBytes += subtractSaturating(freeBytes+spareBytes+logBytes, reserveBytes/diskCount+floorBytes)
 		} else {
-			space.PoolBytes += subtractSaturating(e.config.getUsableSpace(d).AvailBytes+e.reserves.getTailSpareBytes(d), diskReserveBytes)
+			space.PoolBytes += subtractSaturating(e.config.getUsableSpace(d).AvailBytes+spareBytes, reserveBytes/diskCount)
 		}
 	}
-	space.PoolBytes = e.space.limitToCapacity(space.PoolBytes, e.space.limits.reserveBytes)
+	space.PoolBytes = e.space.limitToCapacity(space.PoolBytes, reserveBytes)
 	return space, nil
 }
 

@@ -38,6 +38,8 @@ type pack struct {
 	allocatedBytes atomic.Uint64
 	// erasedGarbageBytes is the garbage of the pack when all of it was last overwritten. A new engine reads the pack again.
 	erasedGarbageBytes atomic.Uint64
+	// relocatedBytes is the pack's part of spaceMeter.relocatedBytes.
+	relocatedBytes atomic.Int64
 	// isObsolete is set before the store removes the file.
 	isObsolete atomic.Bool
 

@@ -27,6 +27,8 @@ type spaceMeter struct {
 	// limits is constant after recovery.
 	limits     spaceLimits
 	indexBytes atomic.Int64
+	// relocatedBytes is the size of the copies that the running compaction has made of packs that it has yet to remove.
+	relocatedBytes atomic.Int64
 }
 
 // spaceLimits are derived from the capacity at recovery.
@@ -114,6 +116,17 @@ func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }
 
 func (m *spaceMeter) getFileBytes() uint64 {
 	return uint64(m.packs.totalBytes.Load() + m.indexBytes.Load())
+}
+
+func (m *spaceMeter) addRelocation(source *pack, byteCount int) {
+	source.relocatedBytes.Add(int64(byteCount))
+	m.relocatedBytes.Add(int64(byteCount))
+}
+
+func (m *spaceMeter) endRelocations(sources ...*pack) {
+	for _, p := range sources {
+		m.relocatedBytes.Add(-p.relocatedBytes.Swap(0))
+	}
 }
 
 // getAvailableBytesOn returns how much can be written to disks while keepFreeBytes, spread evenly over all disks, stay free.

@@ -1,14 +1,18 @@
 package blockstore
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/base/block"
 )
 
 func TestDiskThatRefusesFilesBesideFreeBytesCountsAsFull(t *testing.T) {
@@ -24,6 +28,34 @@ func TestDiskThatRefusesFilesBesideFreeBytesCountsAsFull(t *testing.T) {
 	fs.isFull.Store(false)
 	require.NoError(t, store.ResizeSparePacks(0))
 	require.False(t, store.GetUsage().Full)
+}
+
+func TestCopiesOfACompactionTakeNoSpaceFromThePool(t *testing.T) {
+	var injector faultInjector
+	config, blocks := makeConfig(injector.wrapFS(vfs.NewMem())), makeBlocks(0, 256)
+	config.CapacityBytes = 64 << 20
+	store := openStore(t, config)
+	putBlocks(t, store, blocks, 1)
+	for index := 0; index < len(blocks); index += 2 {
+		dropBlocks(t, store, blocks[index:index+1], 1)
+	}
+	measurePoolBytes := func() int64 {
+		space, err := store.MeasureSharedSpace(0)
+		assert.NoError(t, err)
+		return int64(space.PoolBytes) + store.engine.space.indexBytes.Load()
+	}
+	var duringRemovals []int64
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRemove && strings.HasSuffix(operation.Path, ".pack") {
+			duringRemovals = append(duringRemovals, measurePoolBytes())
+		}
+		return nil
+	})
+	before := measurePoolBytes()
+	require.NoError(t, store.Compact(t.Context()))
+	injector.setFunction(nil)
+	require.Greater(t, slices.Min(duringRemovals), before-block.Size, "only the headers of new packs count")
+	require.Zero(t, store.engine.space.relocatedBytes.Load())
 }
 
 // fullFirstDiskFS has no space for index segments on /disk0 while isFull is set.
