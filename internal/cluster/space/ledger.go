@@ -84,6 +84,7 @@ type capacity struct {
 	// upCount counts the storage nodes, and accountCount the client-only ones too.
 	upCount, accountCount      int64
 	headroomBytes, storedBytes int64
+	reservedBytes              int64
 	usableShare                float64
 	// memberLogBytes is what the members of a typical segment can hold.
 	memberLogBytes int64
@@ -150,6 +151,7 @@ func (l *ledger) updateCapacity(now time.Time, members *membership.Snapshot, tab
 	updated.upCount, updated.accountCount = max(updated.upCount, reportingCount), max(updated.accountCount, int64(len(l.entries)))
 	var poolSizes, logSizes []int64
 	for _, entry := range l.entries {
+		updated.reservedBytes += entry.Used.PoolBytes
 		if measured := entry.Measurement; measured != nil {
 			poolSizes, logSizes = append(poolSizes, measured.Free.PoolBytes), append(logSizes, measured.Free.LogBytes)
 			updated.storedBytes += measured.StoredBytes / placement.OwnerCount
@@ -196,6 +198,7 @@ func (l *ledger) computeUsableShare(members *membership.Snapshot) float64 {
 func (l *ledger) computeLevel() Level {
 	c := l.capacity
 	level := Level{IsKnown: true, CapacityBytes: c.storedBytes + c.headroomBytes, FreeBytes: c.headroomBytes, UsableShare: c.usableShare}
+	level.ReservedBytes = min(c.reservedBytes, c.headroomBytes)
 	if c.headroomBytes >= minFreeBytes {
 		level.MaxWriteBytes = min(c.headroomBytes/poolSlackDivisor, c.memberLogBytes)
 		level.NodeShareBytes = min(c.headroomBytes/poolSlackDivisor, c.getTotalLogBytes()) / c.accountCount

@@ -76,8 +76,8 @@ func (l Level) CheckRate(rate catalog.WriteRate, wasExceeded bool) error {
 	}
 	burstBytes := minBurstBytes + rate.UsualBytesPerSecond*min(rate.Observed/burstDivisor, maxBurstDuration).Seconds()
 	exceedsUsualRate := rate.ExcessBytes-burstBytes > float64(max(0, l.FreeBytes-protectedBytes/2))
-	// A volume that has always written as fast as it can has no excess.
-	wouldFillPool := l.FreeBytes < protectedBytes/4 &&
+	// A volume that has always written as fast as it can has no excess. Its unpublished writes must not take the last quarter.
+	wouldFillPool := l.FreeBytes-l.ReservedBytes < protectedBytes/4 &&
 		rate.RecentBytesPerSecond*RecentWindow.Seconds() > float64(max(l.FreeBytes, minBurstBytes))
 	if exceedsUsualRate || wouldFillPool {
 		return ErrRateExceeded

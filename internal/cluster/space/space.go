@@ -50,6 +50,8 @@ type Level struct {
 	IsKnown bool
 	// CapacityBytes is the stored data plus FreeBytes. Reservations are not subtracted, because destage may still return them.
 	CapacityBytes, FreeBytes int64
+	// ReservedBytes is the part of FreeBytes that unpublished writes may take. It is zero from the ledger of an earlier release.
+	ReservedBytes int64 `cbor:",omitempty"`
 	// MaxWriteBytes is the largest reservation that fits once all others have ended.
 	MaxWriteBytes int64
 	// NodeShareBytes is what each node can reserve while all do.

@@ -105,3 +105,13 @@ func TestBusyVolumeWithAnInheritedRateIsNotRefused(t *testing.T) {
 		require.ErrorIs(t, level.CheckRate(addWrites(rate, 10*bytesPerSecond, 10), false), ErrRateExceeded)
 	}
 }
+
+func TestUnpublishedWritesOfAFastVolumeLeaveTheLastQuarterToOthers(t *testing.T) {
+	fast, slow := addWrites(catalog.WriteRate{}, 10<<20, 3600), addWrites(catalog.WriteRate{}, 100<<10, 3600)
+	level := Level{IsKnown: true, CapacityBytes: 1 << 30}
+	level.FreeBytes = level.getProtectedBytes() / 3
+	require.NoError(t, level.CheckRate(fast, false))
+	level.ReservedBytes = level.FreeBytes / poolSlackDivisor
+	require.ErrorIs(t, level.CheckRate(fast, false), ErrRateExceeded)
+	require.NoError(t, level.CheckRate(slow, false))
+}
