@@ -41,5 +41,22 @@ A block that no node has still waits for those ten minutes if three of its holde
 `TestRewritingVolumeIsRefusedBeforeOthers` needs 16 s of CPU time, and its writes waited for nothing in the admission queue. It took 13 s with a core of its own, and 52 to 68 s in whole runs on half a core per test.
 Its timeout of three minutes thus needs less than a tenth of a core.
 
-`TestSteadyVolumeKeepsWritingWhileAnotherNodeRefusesRewrites` was suspected to fail once the rewrites take 30 s, because their rate is then the usual one. It takes 15 s alone and 25 s in a whole run.
-Six copies that were slowed to 76 to 86 s all passed: the rule for a volume that would fill the pool refuses the rewrites then. Both tests are unchanged.
+`TestSteadyVolumeKeepsWritingWhileAnotherNodeRefusesRewrites` takes 15 s alone. Six copies that were slowed to 76 to 86 s all passed, from which I wrongly concluded that it is safe. It then failed in a whole run, and in 2 of 6 traced ones.
+Rewrites that take over 30 s have become the usual rate, so they are refused only at the last quarter of the protected space, 12 MiB here. The steady volume needs 2.5 MiB. Two things in the product took the rest:
+
+| Change, each with the previous one | Failures | Least free space of the pool in each of six runs, MiB |
+| --- | --- | --- |
+| None. Each node lost 4 MiB while a compaction had copied a pack and not yet removed it, and all nodes compact at once. | 2 of 6 | Not traced; several nodes reached 0 |
+| Those copies count against the reserve, which exists for them. | 0 of 6 | 2, 3, 5, 6, 7, 9 |
+| The last quarter starts after the reserved space. Unpublished writes had taken up to half of it after the refusal. | 0 of 6 | 7, 8, 8, 9, 10, 12 |
+
+A nearly full node still rewrites 6 to 16 packs for under 1 MiB of garbage, because it tolerates no more garbage than it has space.
+
+## Two tests with wrong limits
+
+`TestRollingRestartCausesNoErrorAndCopiesOnlyMissedData` failed in 2 of the first 3 whole runs. It allowed a restarted node to copy a tenth of its data, about 4 MB, while the workloads write 1.1 MB/s. That was a limit of about 8 s on the restart.
+In one failure, they had written 20.6 MB, and the node copied 4.8 MB. The test now requires that the node has written what it copied, and that this is at most its share of the pool's growth, each within a fiftieth of its data.
+The pool's growth alone was rejected as too loose, at four to five times the copies. The growth of the node's files was rejected because a compaction can shrink them.
+
+`TestFullPoolRefusesWritesAndKeepsHistory` required that collections free all 100.7 MB of a deleted volume, and once got 99.8 MB, with every copy deleted. A compaction leaves a pack of which less than a third is garbage.
+In eight runs, 1.1 to 4.0 MB of garbage remained, and only 1.7 to 2.9 MB of record headers and other garbage covered that. The test now counts the remaining garbage, up to a third of two packs per node.

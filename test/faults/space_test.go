@@ -43,12 +43,17 @@ func TestFullPoolRefusesWritesAndKeepsHistory(t *testing.T) {
 	kept.requireContent(t, cluster.Nodes[0])
 
 	cli.Run(t, "volume", "delete", "obsolete")
+	// On each node, two packs also have blocks of other volumes. A compaction leaves a pack of which less than a third is garbage.
+	maxKeptBytes := uint64(len(cluster.Nodes)) * 2 * selectSize[uint64](2<<20, 8<<20) / 3
 	var freedBytes, deletedCopyCount uint64
 	harness.WaitUntil(t, "the space of the deleted volume is free", func() bool {
 		result, err := cluster.Client.CollectGarbage(harness.NewContext(t), &varvev1.CollectGarbageRequest{})
 		require.NoError(t, err)
 		freedBytes, deletedCopyCount = freedBytes+result.FreedBytes, deletedCopyCount+result.DeletedCopyCount
-		return min(freedBytes, deletedCopyCount*block.Size) >= 3*uint64(len(obsolete.content))
+		status, err := cluster.Client.GetStatus(harness.NewContext(t), &varvev1.GetStatusRequest{})
+		require.NoError(t, err)
+		keptBytes := min(status.GarbageBytes, maxKeptBytes)
+		return min(freedBytes+keptBytes, deletedCopyCount*block.Size) >= 3*uint64(len(obsolete.content))
 	})
 
 	for range 3 {
