@@ -49,6 +49,8 @@ The first row is `TestSmallStepOfAllWallClocksMisordersNoWrite`. The second depe
 | **A new wrong answer, in 6 of 8 runs.** The early round moved the upper bound back with the clocks, so a group snapshot just after a step of -90 ms lacked an acknowledged write. | The upper bound does not fall without a listed step. |
 | **A wrong answer in 4 of 4 runs:** two pauses 0.4 s apart, and a crash 3 s later. The limit of one check a second dropped the second, and only a publish recorded a listed step. | A listed step starts a check and lifts the limit, which now defers. |
 | Two slewing voters made a third list a step in every round, while a fourth was down. | The median must have moved too. |
+| With two voters down and a wrong one, a pause of 5 ms refused the 10 minutes since the median was last certain. | Its window starts at the last round. |
+| A test failed 20 of 400 runs: the second reply to one write started an empty check, and with it the limit. | A difference that a later step explains is ignored. |
 
 It found no false step in 150 seeds of 150 random reboots, partitions, asymmetric delays and steps of wall clocks.
 
@@ -59,3 +61,4 @@ It found no false step in 150 seeds of 150 random reboots, partitions, asymmetri
 - If the voters' wall clocks step by less than 100 ms and the writer's does not, the clocks disagree about T until its next round.
 - A writer that crashes between a write after a short pause and its check keeps that timestamp. The check takes a few milliseconds, or 0.6 s with a silent voter.
 - A node without a majority of the voters delays each write by its own clock's small jump until it reaches them.
+- With one voter down, two that slew at 8% made a node refuse 6 s of instants.

@@ -153,3 +153,18 @@ func TestSlewOfTwoVotersListsNoStepOnAThird(t *testing.T) {
 		require.Empty(t, f.tracker.ListSteps(0))
 	})
 }
+
+func TestWindowOfAShortPauseStartsAtTheLastRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.network.Isolate("v3")
+		f.network.Isolate("v4")
+		f.stepVoters(voterNames[:1], time.Hour) // The median is uncertain from now on.
+		time.Sleep(10 * time.Minute)
+		f.pauseMachines(5*time.Millisecond, "node")
+		timestamp := f.tracker.ReadInterval().Latest
+		require.NoError(t, f.confirmPresent(t))
+		f.requireOneStep(t, timestamp, 5*time.Millisecond)
+		require.Less(t, timestamp.Sub(f.tracker.ListSteps(0)[0].Window.Earliest), 3*time.Second)
+	})
+}

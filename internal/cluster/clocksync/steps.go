@@ -28,6 +28,7 @@ func (t *Tracker) compareWithPrevious(median *trackedMedian, voterCount int) (is
 	// A change of the median voter moves the estimate too, and a slewing minority its monotonic clocks. A short pause moves both.
 	lag := t.witnesses.measureLocalLag(t.config.Endpoint.GetSelf(), t.voters, fineResolution)
 	if lag.size != 0 && lag.isShort() && !expected.Overlaps(median.interval) {
+		window.Earliest = previous.extrapolateTo(previous.roundStart.monotonic).Earliest // The proof needs no certain median.
 		median.steps = t.addLocalStep(previous.steps, window, lag.size)
 		return true
 	}
