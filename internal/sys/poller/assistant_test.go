@@ -64,6 +64,8 @@ func TestTasksRunAlthoughAllAssistantsAreBlocked(t *testing.T) {
 
 	results := make(chan error, 2)
 	StartTask(func() { results <- nil })
+	require.NoError(t, receiveValue(t, results))
+	StartTask(func() { results <- nil })
 	stop()
 	require.NoError(t, receiveValue(t, results))
 	StartTask(func() { results <- nil })

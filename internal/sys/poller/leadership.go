@@ -39,12 +39,20 @@ func (p *poller) replaceLeaderLocked() {
 func (w *worker) limitTaskLocked(next task, now time.Duration) {
 	switch {
 	case w.leader != w:
+		w.requireLeaderForTasksLocked()
 	case now >= w.takeoverTime:
 		w.replaceLeaderLocked()
 	case next.source != nil && next.source.slowScore > slowRunPenalty:
 		w.takeoverAlarm.requireExpiry(now, 0, w.takeoverTime-now)
 	default:
 		w.takeoverAlarm.requireExpiry(now, w.takeoverTime-now, maxTakeoverDelay)
+	}
+}
+
+// requireLeaderForTasksLocked makes takeoverAlarm start a worker for the queued tasks, because all assistants may block.
+func (p *poller) requireLeaderForTasksLocked() {
+	if p.leader == nil && p.hasTaskLocked() && p.assistants.isActive.Load() {
+		p.takeoverAlarm.requireExpiry(readMonotonic(), 0, maxTakeoverDelay)
 	}
 }
 
@@ -70,11 +78,10 @@ func (p *poller) handleStandbyEvent(uintptr) bool {
 	case p.takeoverTime == 0:
 	case now >= p.takeoverTime:
 		p.removeLeaderLocked()
-		needsWorker = p.hasTaskLocked()
 	default: // The alarm was set for an earlier iteration.
 		p.takeoverAlarm.requireExpiry(now, 0, maxTakeoverDelay)
 	}
-	if needsWorker && p.leader == nil {
+	if (needsWorker || p.hasTaskLocked()) && p.leader == nil {
 		go p.runWorkerFunc()
 	}
 	return false

@@ -21,6 +21,7 @@ func Defer(function func()) (isDeferred bool) {
 	if isDeferred = p.takeoverTime != 0 || p.assistants.acceptsTasks(); isDeferred {
 		p.tasks = append(p.tasks, task{function: function})
 		p.assistants.hasNewTask.Store(true)
+		p.requireLeaderForTasksLocked()
 	}
 	return isDeferred
 }
