@@ -337,6 +337,19 @@ func TestAttemptAfterTheDeadlineDoesNotReplaceTheCause(t *testing.T) {
 	require.ErrorContains(t, err, "the listing is unavailable")
 }
 
+func TestPingAfterTheDeadlineIsNoSilence(t *testing.T) {
+	cluster := startFakeCluster(t)
+	selected, err := cluster.selectEndpoint(cluster.ctx)
+	require.NoError(t, err)
+	parent, cancel := context.WithCancel(cluster.ctx)
+	defer cancel()
+	time.AfterFunc(4*pingInterval, cancel)
+	ctx, state := &lateTimerContext{Context: parent}, &attemptState{requestStart: time.Now()}
+	ctx.isExpired.Store(true)
+	require.NoError(t, cluster.waitForFailover(ctx, selected, state))
+	require.Nil(t, state.lastPing.Load())
+}
+
 func TestEndpointOfAnotherClusterIsNeverUsed(t *testing.T) {
 	cluster, other := startFakeCluster(t), startFakeCluster(t)
 	configuration := cluster.configuration

@@ -133,7 +133,7 @@ func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, stat
 		pingCtx, cancel := context.WithTimeout(ctx, max(failoverTimeout, unreadyTimeout))
 		current := c.pingEndpoint(pingCtx, selected.address)
 		cancel()
-		if ctx.Err() != nil {
+		if hasEnded(ctx) {
 			return nil
 		}
 		if state.lastPing.Store(current); current.response.GetReady() {
