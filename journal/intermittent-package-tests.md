@@ -25,3 +25,10 @@ Each test ran by itself, with 12 processes on five cores and `GOMAXPROCS` of 5 o
 | `TestFastWritesEndTheFloorDelay` | 1 of 13 | A begin request arrived after the collector had stopped, and its session outlived the node. | A stopped collector refuses it. |
 | `TestSalvageAcceptsNoLaterInexactTimes` | 16 of 600, then 0 | An ambiguity was recorded again after the salvage. By reading, a node can store it late, and a scan can read it just before the recording task clears it and ends. | The test waits for every node. A scan that overlaps that task starts no other. The two changes were not measured separately. |
 | `TestDamageOutsideTheRecordsIsNoLoss` | 26 of 1,896, then 0 of 2,000 | The test closed the store before it had prepared the spare file that the test deletes. | The test waits for the background work. |
+| `TestCycleDeletesNothingUnlessItsSweepIsPrepared` | 10 of 20 with 36 more processes | In real time, a loaded machine hedges the fixture's puts, and the extra copies arrive around the counts. `TestCycleWithoutSpaceForMarksDeletesAllGarbage` failed for that too. | Eleven GC tests that count copies run in virtual time. |
+| `TestCheckAfterThreeCrashesWaitsForAMissingDisk` | 4 of 100, then 0 of 300 | The test recorded three crashes one by one in a repaired pool, and the resolver rightly cleared the first without a walk. A wait between them failed 5 of 5 runs. | One transaction records them, as in the test of three disk losses. |
+| `TestSlowCommitsOfAnotherCauseDoNotSlowTheWork` | 1 | The model's step raced with the grant timer. In 40 runs, the rate of repair was 45.5 to 58.4 MiB/s, against a limit of 45. | The step waits for the timer. Every run gives 52.1, the former median. |
+| `TestBlockedDetachedTasksDelayNeitherReadsNorServe` | 1 hang | All assistants were blocked, which let `Defer` accept a task, and there was no leader. A node would run it at its next event, or when the assistants end after 40 ms without misses. | The takeover alarm starts a worker for such a task. |
+| `TestPurgeListsTheClonesOfUnknownDescent` | 1 | The test's removal of a record conflicted with a background update, probably of its usage. | It retries. |
+| `TestTimeoutIsNotAttributedToAnOutageThatHasEnded` | 1 | Inferred, and forced in a new test: the deadline cut a ping before `ctx.Err()` showed it. | The failover's loop compares the deadline with the clock too. |
+| `TestAsyncCommitsSurviveConcurrentSealsRotationAndClose` | 1 | `Close` fails the appends that wait for a file, as documented. | The test accepts that error, and requires that exactly the acknowledged records are stored. |

@@ -71,7 +71,8 @@ func TestAsyncCommitsSurviveConcurrentSealsRotationAndClose(t *testing.T) {
 	})
 	store := openRealStore(t, disk, firstBoot, segments...)
 	var writers, progress sync.WaitGroup
-	var acceptedCounts, syncedCounts [4]atomic.Uint64
+	var acceptedCounts, completedCounts [4]atomic.Uint64
+	var isSynced [4][1001]bool
 	progress.Add(len(segments))
 	for index, segmentID := range segments {
 		writers.Go(func() {
@@ -81,8 +82,10 @@ func TestAsyncCommitsSurviveConcurrentSealsRotationAndClose(t *testing.T) {
 					progress.Done()
 				}
 				if store.startAppend(segmentID, newBatch(sequence, 1+random.IntN(20<<10<<(index/2*3))), 0, func(err error) {
-					assert.NoError(t, err)
-					syncedCounts[index].Add(1)
+					if isSynced[index][sequence] = err == nil; err != nil {
+						assert.ErrorIs(t, err, ErrClosed) // Close fails the appends that wait for a file.
+					}
+					completedCounts[index].Add(1)
 					<-slots
 				}) != nil {
 					return
@@ -102,8 +105,15 @@ func TestAsyncCommitsSurviveConcurrentSealsRotationAndClose(t *testing.T) {
 
 	store = openRealStore(t, disk, firstBoot+1)
 	for index, segmentID := range segments {
-		require.Equal(t, acceptedCounts[index].Load(), syncedCounts[index].Load())
-		store.requireRecords(segmentID, id.Sequence(acceptedCounts[index].Load()))
+		require.Equal(t, acceptedCounts[index].Load(), completedCounts[index].Load())
+		var isStored [len(isSynced[index])]bool
+		for _, run := range store.sealAndVerify(segmentID).Runs {
+			require.Equal(t, run.End, run.RequestEnd)
+			for sequence := run.First; sequence < run.End; sequence++ {
+				isStored[sequence] = true
+			}
+		}
+		require.Equal(t, isSynced[index], isStored)
 	}
 }
 

@@ -97,7 +97,7 @@ func TestPurgeListsTheClonesOfUnknownDescent(t *testing.T) {
 	require.Len(t, purgeVolume("template"), 1)
 	cloneVolume("source", "first")
 	cloneWithEarlierRelease("first", "second")
-	require.NoError(t, f.Catalog.RemoveVolume(f.ctx, f.getRecord("first")))
+	f.removeRecord("first")
 	cloneVolume("second", "third")
 
 	expected := []volume.Retainer{{Kind: volume.RetainerPossibleClone, Name: "second"}, {Kind: volume.RetainerPossibleClone, Name: "third"}}

@@ -3,6 +3,7 @@ package volume_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -128,6 +129,15 @@ func (f *fixture) readAt(name string, at volume.Instant) []byte {
 // publishVolume publishes the acknowledged writes of a volume.
 func (f *fixture) publishVolume(name string) {
 	_, err := f.manager.Map(f.ctx, name, 0, volume.Instant{})
+	require.NoError(f.t, err)
+}
+
+// removeRecord retries after a conflict, because the maintenance may update the record at any time.
+func (f *fixture) removeRecord(name string) {
+	err := catalog.ErrConflict
+	for errors.Is(err, catalog.ErrConflict) {
+		err = f.Catalog.RemoveVolume(f.ctx, f.getRecord(name))
+	}
 	require.NoError(f.t, err)
 }
 

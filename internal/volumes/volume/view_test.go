@@ -75,7 +75,7 @@ func TestViewOfARemovedVolumeRecordEnds(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	f.createVolume("data", volumeBytes)
 	view := f.attachView("data", 0)
-	require.NoError(t, f.Catalog.RemoveVolume(f.ctx, f.getRecord("data")))
+	f.removeRecord("data")
 	f.waitUntil("the view and its pin are gone", func() bool { return f.GetBackend(view) == nil && f.countViewPins() == 0 })
 }
 
