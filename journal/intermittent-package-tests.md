@@ -30,5 +30,5 @@ Each test ran by itself, with 12 processes on five cores and `GOMAXPROCS` of 5 o
 | `TestSlowCommitsOfAnotherCauseDoNotSlowTheWork` | 1 | The model's step raced with the grant timer. In 40 runs, the rate of repair was 45.5 to 58.4 MiB/s, against a limit of 45. | The step waits for the timer. Every run gives 52.1, the former median. |
 | `TestBlockedDetachedTasksDelayNeitherReadsNorServe` | 1 hang | All assistants were blocked, which let `Defer` accept a task, and there was no leader. A node would run it at its next event, or when the assistants end after 40 ms without misses. | The takeover alarm starts a worker for such a task. |
 | `TestPurgeListsTheClonesOfUnknownDescent` | 1 | The test's removal of a record conflicted with a background update, probably of its usage. | It retries. |
-| `TestTimeoutIsNotAttributedToAnOutageThatHasEnded` | 1 | Inferred, and forced in a new test: the deadline cut a ping before `ctx.Err()` showed it. | The failover's loop compares the deadline with the clock too. |
+| `TestTimeoutIsNotAttributedToAnOutageThatHasEnded` | 1 | Inferred, and forced in a new test: the deadline cut a ping before `ctx.Err()` showed it. | The failover's loop compares the deadline with the clock too. A first version returned before the context had ended, which turned the timeout into a cancellation. |
 | `TestAsyncCommitsSurviveConcurrentSealsRotationAndClose` | 1 | `Close` fails the appends that wait for a file, as documented. | The test accepts that error, and requires that exactly the acknowledged records are stored. |

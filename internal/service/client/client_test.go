@@ -348,6 +348,7 @@ func TestPingAfterTheDeadlineIsNoSilence(t *testing.T) {
 	ctx.isExpired.Store(true)
 	require.NoError(t, cluster.waitForFailover(ctx, selected, state))
 	require.Nil(t, state.lastPing.Load())
+	require.Error(t, ctx.Err())
 }
 
 func TestEndpointOfAnotherClusterIsNeverUsed(t *testing.T) {

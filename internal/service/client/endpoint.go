@@ -134,6 +134,7 @@ func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, stat
 		current := c.pingEndpoint(pingCtx, selected.address)
 		cancel()
 		if hasEnded(ctx) {
+			<-ctx.Done() // An earlier return would cancel the call, which must report its deadline.
 			return nil
 		}
 		if state.lastPing.Store(current); current.response.GetReady() {
