@@ -51,4 +51,30 @@ The single runs above were lucky, or a later change undid part of the gain. With
 | On another machine: [pack writes of 1 MiB](bulk-window.md) only without congestion | 5.6, 84, 16 |
 | Never such writes beside commits, alternating with that | 54, 115, 36 |
 
-I suspected those writes, because one takes 50 ms of the cap. The last row refutes that, so nothing changed. The remaining stall is not traced.
+I suspected those writes, because one takes 50 ms of the cap. The last row refutes that.
+
+## The first half second
+
+A throwaway build recorded each commit, log group, pack write and grant. Of about 24,000 commits under the cap, 1% are those of 130 ms, and the kernel renews the cap every 100 ms. So one stall passes, and two do not.
+
+In five of six runs nearly all slow commits were in the first half second. Destage came in waves of 40 MiB/s per disk: batches left at the shared rate, and the busiest volumes fill theirs at the same moments, one of which is the onset.
+The scheduler learned of the stall only at its end, and granted puts meanwhile. Each disk then wrote 2 to 3 MiB of packs, in the 5 to 8 MiB/s that its log left. Index merges, filler and floors had no part in it.
+The release stalls there too, but its batch age of 20 s leaves only the busiest volumes in that wave: it wrote 1 MiB per disk in the preceding 100 ms, against 4.
+
+| Build, quiet machine | Commits over 10 ms at the onset; 243 are 1% | Commit p99, ms |
+| --- | --- | --- |
+| `947b04c`; a busier host | 175, 65 | |
+| Before | 89, 814, 649, 153, 440, 630 | 53, 81, 59, 5.3, 35, 57 |
+| A log write that is slow already defers destage | 120, 293 | |
+| That, and destage only at three times a volume's write rate; at twice | 477, 58, 70; 64, 90 | |
+| **That, and each put is spread over a third of its batch's fill time**, alternating with "Before" | 65, 77, 78, 77, 79, 155 | 4.0, 7.2, 4.2, 3.7, 108, 6.9 |
+
+The spread was not measured alone. It replaced the limit on the rate, which had no bound on the delay of a volume whose blocks are larger than its writes, and also slowed the puts of flushes.
+Not built: holding puts at the receiver for longer than 100 ms, which would take the floors from its senders.
+
+In three alternating runs of 25 s at 5x, p99 was 3.2, 3.4 and 3.6 ms, against 5.6, 3.2 and 3.6 before. In 35 s at 10x, the median second had 4.7 to 4.9 against 4.6 to 4.8. CPU time and pack syncs were equal.
+The log keeps its records a third longer, and the five logs wrote 15 to 23 MiB to new files at 10x, against none. That build also had the two rules of the next section.
+
+## A later stall
+
+The runs with 53 and 108 ms had their slow commits 9 to 11 s into the cap, when the logs had used up their written files. Both also wrote one file of filler.

@@ -170,6 +170,9 @@ Two more switches were not adopted. Leaving the loop before the encoding of 1 Mi
 At 10x the loops' polling is a fifth of 560 µs per write. On five saturated cores with tmpfs, where nothing polls, a write takes 330 µs: 28% system calls, 9% copies, 9% SHA-256, 7% AES-GCM, 5% allocation, and no other function above 2%.
 Half of the release's 415 would need fewer than three log copies and three pool copies over TLS. Profile-guided optimization gained nothing there: 318 to 343 µs against 310 to 343, in four alternating runs on a busy machine.
 
+Polling has little waste to remove at 10x. In three runs it took 2.3 of the nodes' 5.8 cores, more than stopping it saves, because sleeping and waking cost time too. Waits of up to 100 µs were 0.5 cores,
+longer ones that ended with an event 1.5, and those that ended without one 0.2, or 4% of the CPU time. At 5x the three were 0.4, 2.0 and 0.6 of 4.9 cores. Nothing was changed.
+
 ### Depth 1
 
 One run of 12 s had a p50 of 403 µs and a p99 of 897. Pack writes overlapped 4% of the commits and two thirds of the slowest 1%. Commits that overlapped no background work had 399 and 689, of which a member's sync is 225 and 535.

@@ -59,7 +59,19 @@ What remains there is the first two seconds of the cap, with commits of 40 to 17
 Three of five runs of 40 to 56 s without steal time had a p99 of 15, 23 and 48 ms, and the others 6 and 7. Each of the three had 4.7 to 9.5 ms in every window of 4 s, except in two adjacent ones that began 32 to 44 s into the run.
 Two were traced in slices of 100 ms. A disk write took 3 to 9 ms instead of 0.15, and the disk served 310 to 440 MiB/s at the onset, where the load needs 450. No log grew, and no index checkpoint or merge had begun.
 Reads rose to about 2,000 a second, and a few discards took 16 and 50 ms in all; neither is excluded as a trigger.
-The time suggests the host's write-back after 30 s, but no run without Varve has reproduced it. Not tried: deferring destage, which is 180 MiB/s, for as long as the preallocated log has room.
+The time suggests the host's write-back after 30 s.
+
+The kernel's `block_rq_issue` and `block_rq_complete` events of two more runs show a device that serves one request at a time, and is occupied for about 82% of the time at 10x:
+36% by 12,000 small writes a second, 25% by 6,600 flushes, 9% by 3,800 metadata writes, 7% by packs, and 4% each by large log writes and reads.
+In an episode, requests of every type take 2 to 8 ms, flushes and reads too, with a median of 3. The 3 s of one had 483 of those, and the 50 s before it 65. So the host probably gives the disk's thread only part of a core.
+One episode coincided with 80 MiB/s of the guest's own write-back. The other had none, and the same write-back later did no harm. Later runs had episodes from 16 s on, of 2 to 6 s.
+
+| Steady 10x for 60 s, one run each | Commits over 10 ms | p99, ms | In the episode |
+| --- | --- | --- | --- |
+| Destage continues | 4.8% | 30 | 12 to 87% of each second's commits were slow, for 6 s. |
+| 768 MiB of log, and slow commits defer destage while 256 are spare; 2.4% steal time | 6.3% | 32 | Six of eight seconds had at most 4%, and the others 10 and 41%. The room then ended before the episode: 23 to 68% for 5 s, growth to 945 MiB, and 5 s of catching up. |
+
+A third run lost up to 38% of its CPU time to the host. **The deferral was rejected**: even three times the preallocation only moves the slow seconds, and a restart reads all of it.
 
 ## Beyond a steady 10x
 

@@ -82,6 +82,8 @@ type PutOptions struct {
 	FailsFast bool
 	// MaxDelay is how long copies may wait to share messages and syncs with other puts, while the class of Flow is deferrable.
 	MaxDelay time.Duration
+	// SpreadDeadline, unless it is zero, spreads the copies evenly over the time until then, while the class of Flow is deferrable.
+	SpreadDeadline time.Time
 	// Reserve is the part of the space that a full pool reserves which the put may use.
 	Reserve blockstore.Reserve
 }

@@ -14,7 +14,7 @@ import (
 
 // A put passes these steps. journal/put-flow-control.md has the measurements.
 //  1. putAttempt.planCopies selects three targets per block, and divides each target's copies into batches.
-//  2. The flow grants the batches one at a time.
+//  2. The flow grants the batches one at a time, as putSpread makes them due.
 //  3. The target's putQueue joins batches into messages.
 //  4. The target's scheduler admits each message, and its putGrouper joins messages into one sync.
 

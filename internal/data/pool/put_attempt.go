@@ -37,6 +37,7 @@ type putAttempt struct {
 	// The first planned batch waits for grant. The dispatched ones are queued or in flight.
 	planned, dispatched []*putBatch
 	grant               *scheduling.Grant
+	spread              putSpread
 	answers             putAnswers
 	failures            map[placement.NodeIndex]targetFailure
 }
@@ -54,9 +55,11 @@ func (a *putAttempt) completeCopies(ctx context.Context) error {
 				return err
 			}
 		}
-		granted, isCheckDue := a.dispatchBatches(), false
+		granted, spreadTimer := a.dispatchBatches()
+		isCheckDue := false
 		select {
 		case <-granted:
+		case <-spreadTimer:
 		case <-a.answers.ready:
 		case <-checkTimer.C:
 			isCheckDue = true
@@ -105,23 +108,27 @@ func (a *putAttempt) isTargetUp(target placement.NodeIndex) bool {
 	return member.IsStoreUp()
 }
 
-// dispatchBatches queues the planned batches that the flow grants. It returns the channel of the next grant, or nil.
-func (a *putAttempt) dispatchBatches() <-chan struct{} {
+// dispatchBatches queues the planned batches that are due and granted. It returns the channel for which the next one waits, or nil twice.
+func (a *putAttempt) dispatchBatches() (granted <-chan struct{}, spreadTimer <-chan time.Time) {
 	for ; len(a.planned) > 0; a.planned, a.grant = a.planned[1:], nil {
 		batch := a.planned[0]
+		if delay := a.spread.getDelay(); delay > 0 && a.options.Flow.GetClass().IsDeferrable() {
+			return nil, time.After(delay)
+		}
 		if a.grant == nil && a.options.Flow != nil && !a.options.IsCharged {
 			a.grant = a.options.Flow.StartAcquire(batch.size / placement.OwnerCount)
 		}
 		if a.grant != nil && !a.grant.IsGranted() {
-			return a.grant.Granted()
+			return a.grant.Granted(), nil
 		}
+		a.spread.addBatch(a.options.SpreadDeadline, batch.size, len(a.planned))
 		a.dispatched = append(a.dispatched, batch)
 		a.enqueueBatch(batch)
 		if len(batch.indexes) >= scheduling.YieldBlockCount {
 			scheduling.YieldCore()
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 func (a *putAttempt) enqueueBatch(batch *putBatch) {
@@ -134,7 +141,7 @@ func (a *putAttempt) enqueueBatch(batch *putBatch) {
 
 // expediteBatches moves the queued batches to the lane of the flow's new class.
 func (a *putAttempt) expediteBatches() {
-	a.delay.maxDelay = 0
+	a.delay.maxDelay, a.options.SpreadDeadline, a.spread = 0, time.Time{}, putSpread{}
 	for _, batch := range a.dispatched {
 		isRemoved := batch.queue.removeBatch(batch)
 		if isRemoved {

@@ -111,8 +111,21 @@ func (l *lane) dequeueGroupLocked() *group {
 		next.err = fmt.Errorf("%w: %w", ErrFull, l.table.allocationErr)
 	}
 	l.queue, l.inFlight = slices.Delete(l.queue, 0, 1), append(l.inFlight, next)
+	l.reportPendingCommitLocked()
 	l.workers.Add(1)
 	return next
+}
+
+// reportPendingCommitLocked follows each change of l.inFlight, so that the scheduler notices a stall before its end.
+func (l *lane) reportPendingCommitLocked() {
+	if l.isBulk {
+		return
+	}
+	var startTime time.Time
+	if len(l.inFlight) > 0 {
+		startTime = l.inFlight[0].startTime
+	}
+	l.config.Scheduler.SetPendingCommitTime(startTime)
 }
 
 // hasFileLocked is false once l.file was retired, also if the other lane has activated it again.
@@ -164,6 +177,7 @@ func (l *lane) finishGroup(finished *group, err error) {
 		results = append(results, l.completeGroupLocked(l.inFlight[0]))
 		l.inFlight = slices.Delete(l.inFlight, 0, 1)
 	}
+	l.reportPendingCommitLocked()
 	var next *group
 	if !l.isBulk { // The checksums of bulk records must not delay the event loop.
 		next = l.dequeueGroupLocked()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/sys/fileio/fileiotest"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 func TestCommitIsOneWriteAndOneSync(t *testing.T) {
@@ -64,6 +65,36 @@ func TestCommitDoesNotWaitForBulkRecords(t *testing.T) {
 		store.requireRecords(testSegment, 3)
 		close(resumed)
 		store.requireRecords(otherSegment, 2)
+	})
+}
+
+func TestStalledCommitDefersDestageBeforeItCompletes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		resumed, scheduler := make(chan struct{}), scheduling.NewScheduler(nil)
+		disk := addSyncHook(vfs.NewMem(), func() error {
+			if isStalled.Swap(false) {
+				<-resumed
+			}
+			return nil
+		})
+		store := openWithConfig(t, Config{FS: disk, Directory: testDirectory, Boot: firstBoot, Scheduler: scheduler}, testSegment)
+		for range 100 {
+			scheduler.ObserveLatency(scheduling.StageLogMember, time.Millisecond)
+			time.Sleep(time.Millisecond)
+		}
+		flow := scheduler.NewFlow(scheduling.ClassDestage)
+		isGrantedAfter := func(delay time.Duration) bool {
+			time.Sleep(delay)
+			return flow.TryAcquire(0)
+		}
+		store.appendRange(testSegment, 1, 2, 100)
+		require.True(t, isGrantedAfter(20*time.Millisecond), "after a completed commit")
+		isStalled.Store(true)
+		require.NoError(t, store.startAppend(testSegment, newBatch(2, 100), 0, func(error) {}))
+		defer close(resumed)
+		require.True(t, isGrantedAfter(2*time.Millisecond), "beside a commit of the usual latency")
+		require.False(t, isGrantedAfter(8*time.Millisecond), "beside a stalled commit")
 	})
 }
 

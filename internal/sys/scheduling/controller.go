@@ -34,6 +34,7 @@ const (
 	// maxDebtSeconds within 30 s, or within maxDeferredRequestCount requests, whose writes fit in memory.
 	minDebtSeconds, maxDebtSeconds = 0.02, 0.12
 	maxDeferredRequestCount        = 70_000
+	maxStallDuration               = time.Second
 
 	// heavyLoadLifetime is how long a Scheduler.NoteHeavyLoad counts. With fewer than minSpareCoreCount cores, the
 	// CPU time of destage costs a burst more than the growth of the log does. See journal/log-turnover.md.
@@ -63,6 +64,8 @@ type controller struct {
 	lastUseTime, lastGrantTime, lastWaitTime time.Time
 	// heavyLoadEnd is when the last Scheduler.NoteHeavyLoad expires.
 	heavyLoadEnd time.Time
+	// pendingCommitTime is the value of the last Scheduler.SetPendingCommitTime.
+	pendingCommitTime time.Time
 	// quietStart and quietEnd bound the last completed period in which commits could start undisturbed.
 	quietStart, quietEnd time.Time
 }
@@ -84,7 +87,7 @@ func (c *controller) observeLatency(now time.Time, stage Stage, latency time.Dur
 	// The selection depends only on the start, or slow commits would be missing from the reference.
 	start := now.Add(-latency)
 	isReference := start.Sub(c.lastGrantTime) >= quantumEffectDuration || start.After(c.quietStart) && start.Before(c.quietEnd)
-	c.stages[stage].addCommit(now, latency, max(c.stages[StageWriter].tail, c.stages[StageLogMember].tail), isReference)
+	c.stages[stage].addCommit(now, latency, c.getCommitTail(), isReference)
 	c.lastCommitTime = now
 	c.advanceInterval(now)
 }
@@ -118,9 +121,21 @@ func (c *controller) isCongested(now time.Time) bool {
 	return c.hasCommits(now) && (c.burst.isActive() || c.hasSlowCommits)
 }
 
-// defersDestage is isCongested, except under a load that the log could absorb only by growing quickly.
+// hasStalledCommit reports a commit that is slow already, although its latency is not yet known. Destage would
+// otherwise queue behind it for the whole stall. The commit of a disk that hangs counts only for maxStallDuration.
+func (c *controller) hasStalledCommit(now time.Time) bool {
+	stage, age := &c.stages[StageLogMember], now.Sub(c.pendingCommitTime)
+	return stage.tail > 0 && age < maxStallDuration && age.Seconds() > stage.computeSlowThreshold(budgetCongestion, c.getCommitTail())
+}
+
+// getCommitTail returns the reference tail of a whole commit, in seconds.
+func (c *controller) getCommitTail() float64 {
+	return max(c.stages[StageWriter].tail, c.stages[StageLogMember].tail)
+}
+
+// defersDestage is isCongested or hasStalledCommit, except under a load that the log could absorb only by growing quickly.
 func (c *controller) defersDestage(now time.Time) bool {
-	return c.isCongested(now) && (now.After(c.heavyLoadEnd) || c.burst.isActive() && coreCount < minSpareCoreCount)
+	return (c.isCongested(now) || c.hasStalledCommit(now)) && (now.After(c.heavyLoadEnd) || c.burst.isActive() && coreCount < minSpareCoreCount)
 }
 
 func (c *controller) selectBudget(now time.Time) budgetKind {

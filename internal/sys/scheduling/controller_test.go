@@ -281,3 +281,17 @@ func TestHeavyLoadEndsTheDeferralOfSlowCommits(t *testing.T) {
 		require.True(t, n.scheduler.IsCongested())
 	})
 }
+
+func TestHungLogDiskDefersDestageOnlyBriefly(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		for range 3 * probePeriod / modelStep { // The reference needs the pauses of the shared rate.
+			n.scheduler.ObserveLatency(StageLogMember, time.Millisecond)
+			n.runSteps(modelStep)
+		}
+		n.scheduler.SetPendingCommitTime(time.Now())
+		n.runSteps(maxStallDuration / 10)
+		require.Zero(t, n.runSteps(maxStallDuration/2).mibPerSecond)
+		n.runSteps(maxStallDuration / 2)
+		require.Greater(t, n.runSteps(time.Second).mibPerSecond, 10.0)
+	})
+}

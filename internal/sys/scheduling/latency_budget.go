@@ -71,7 +71,11 @@ func newStageLatency(stage Stage) stageLatency {
 	return s
 }
 
-// addCommit takes the reference tail of a whole commit, of which this stage may be a part.
+// computeSlowThreshold returns the latency above which this stage is slow. commitTail is the reference tail of a whole commit, of which it may be a part.
+func (s *stageLatency) computeSlowThreshold(kind budgetKind, commitTail float64) float64 {
+	return s.tail + (budgetPolicies[kind].factor-1)*max(commitTail, minTailSeconds)
+}
+
 func (s *stageLatency) addCommit(now time.Time, latency time.Duration, commitTail float64, isReference bool) {
 	const intervalSampleCount = 100
 	sinceCommit := now.Sub(s.lastCommitTime).Seconds()
@@ -86,7 +90,7 @@ func (s *stageLatency) addCommit(now time.Time, latency time.Duration, commitTai
 			break
 		}
 		b := &s.budgets[kind]
-		maxSeconds = s.tail + (budgetPolicies[kind].factor-1)*max(commitTail, minTailSeconds)
+		maxSeconds = s.computeSlowThreshold(budgetKind(kind), commitTail)
 		slowSeconds := 0.0
 		if excess := latency.Seconds() - maxSeconds; excess > 0 {
 			if slowSeconds = weight; s.isSerial {

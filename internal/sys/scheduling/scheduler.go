@@ -103,6 +103,16 @@ func (s *Scheduler) ObserveLatency(stage Stage, latency time.Duration) {
 	s.controller.observeLatency(time.Now(), stage, latency)
 }
 
+// SetPendingCommitTime reports when the oldest commit in flight at this node's log started, or zero if there is none.
+func (s *Scheduler) SetPendingCommitTime(startTime time.Time) {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.controller.pendingCommitTime = startTime
+}
+
 // NoteHeavyLoad reports that the node's log has been filling so fast that a deferral of destage would write more new blocks than it saves.
 func (s *Scheduler) NoteHeavyLoad() {
 	if s == nil {

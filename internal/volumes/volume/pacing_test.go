@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,38 @@ func TestNoRequestWaitsForAPacedPut(t *testing.T) {
 	}
 	f.detachVolume("data")
 	f.attachVolume("data", 1).requireData(0, generateData(2, volumeBytes))
+}
+
+func TestOnlyDestageThatNoFlushAwaitsIsSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits, scheduler := datapath.DefaultLimits, scheduling.NewScheduler(nil)
+		f := newSerialFixture(t, volumetest.Options{Limits: limits, Scheduler: scheduler})
+		for _, node := range f.Nodes[1:] {
+			f.Log.Network.SetDelay(f.Nodes[0].Name, node.Name, time.Millisecond)
+		}
+		var spreadCount atomic.Int32
+		f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(_ context.Context, _ []block.Block, options pool.PutOptions) error {
+			if !options.SpreadDeadline.IsZero() {
+				spreadCount.Add(1)
+			}
+			return nil
+		}})
+		target := f.createDisk("data")
+		commitFor := func(duration time.Duration) {
+			for seed, end := 0, time.Now().Add(duration); time.Now().Before(end); seed++ {
+				time.Sleep(100 * time.Millisecond)
+				target.writeData(0, generateBlock(seed))
+			}
+		}
+		commitFor(time.Second)
+		f.publishVolume("data")
+		require.Zero(t, spreadCount.Load(), "after a flush")
+		commitFor(time.Second)
+		time.Sleep(limits.BatchAge * 5 / 4)
+		require.Zero(t, spreadCount.Load(), "after a destage without commits")
+		commitFor(limits.BatchAge * 13 / 10)
+		require.EqualValues(t, 1, spreadCount.Load(), "after a destage beside commits")
+	})
 }
 
 func TestBurstDefersDestageAndRetentionButNoCommand(t *testing.T) {

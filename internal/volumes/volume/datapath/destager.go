@@ -24,6 +24,8 @@ const (
 	maxDelayedBatchCount = destage.StoreConcurrency - 1
 	// maxPutDelay is below the floor delay of an automatic GC cycle, which therefore repeats no delayed put.
 	maxPutDelay = 28 * time.Second
+	// Beside commits, such a put is spread over 1/spreadFillDivisor of its batch's fill time, which the log has room for, up to maxSpreadDuration.
+	spreadFillDivisor, maxSpreadDuration = 3, 2 * time.Second
 )
 
 // flushMode says what a flush does about the writes before it.
@@ -62,6 +64,8 @@ type destager struct {
 	payloads      tail.Log
 	storeCount    int
 	publishedTime clock.Timestamp
+	// flushedSequence is the end of the last batch that a flush froze.
+	flushedSequence id.Sequence
 	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
 	refusedBatchCount int
 	pacing            flushPacing
@@ -207,6 +211,7 @@ func (d *destager) freezeStartedWrites(ctx context.Context) (barrier, error) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.flushedSequence = d.tail.acknowledged
 	d.tail.freezeBatch()
 	return position, nil
 }
@@ -238,7 +243,7 @@ func (d *destager) startStores() {
 			continue
 		}
 		if len(frozen) <= maxDelayedBatchCount && batch.GetCachedBytes() > 0 && d.tail.urgency.floorRate == 0 {
-			batch.maxPutDelay = cmp.Or(d.pacing.getPutDelay(), min(delayedFillCount*batch.freezeTime.Sub(batch.firstWriteTime), maxPutDelay))
+			d.setPutDelays(batch)
 		}
 		batch.isStoring = true
 		d.storeCount++
@@ -249,6 +254,15 @@ func (d *destager) startStores() {
 			d.storeCount--
 			d.startStores()
 		})
+	}
+}
+
+// setPutDelays spreads no put that a flush waits for, or soon will. It requires the mutex.
+func (d *destager) setPutDelays(batch *frozenBatch) {
+	fillDuration, pacedDelay := batch.freezeTime.Sub(batch.firstWriteTime), d.pacing.getPutDelay()
+	batch.maxPutDelay = cmp.Or(pacedDelay, min(delayedFillCount*fillDuration, maxPutDelay))
+	if pacedDelay == 0 && batch.GetLastSequence() > d.flushedSequence && d.config.Scheduler.HasCommits() {
+		batch.spreadDeadline = batch.freezeTime.Add(min(fillDuration/spreadFillDivisor, maxSpreadDuration))
 	}
 }
 
@@ -287,7 +301,8 @@ func (d *destager) storeBatch(batch *frozenBatch) error {
 	d.mutex.Lock()
 	batch.cancelStore = cancel
 	d.mutex.Unlock()
-	stored, err := d.config.Destage.StoreBatch(ctx, batch.Batch, base, pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay})
+	options := pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay, SpreadDeadline: batch.spreadDeadline}
+	stored, err := d.config.Destage.StoreBatch(ctx, batch.Batch, base, options)
 	d.stopIfFatal(err)
 	d.mutex.Lock()
 	batch.storeError = err

@@ -53,9 +53,10 @@ type frozenBatch struct {
 	firstWriteTime, freezeTime time.Time
 	// isStoring is set from the start of the batch's store until stored is.
 	isStoring bool
-	// maxPutDelay is the pool.PutOptions.MaxDelay of that store.
-	maxPutDelay time.Duration
-	stored      *destage.StoredBatch
+	// maxPutDelay and spreadDeadline are the pool.PutOptions of that store.
+	maxPutDelay    time.Duration
+	spreadDeadline time.Time
+	stored         *destage.StoredBatch
 	// storeError is the result of the last attempt of that store.
 	storeError error
 	// cancelStore ends the current attempt of that store. reclaimTime is the first request for its payloads.

@@ -46,7 +46,7 @@ func (b *StoredBatch) GetGeneration() id.Generation {
 // StoreBatch hashes the writes of batch and puts their blocks. base is the state before batch.
 func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.Image, options pool.PutOptions) (*StoredBatch, error) {
 	if refusal := s.lastFloorRefusal.Load(); refusal != nil && time.Since(*refusal) < pacingSuspension {
-		options.MaxDelay = 0
+		options.MaxDelay, options.SpreadDeadline = 0, time.Time{}
 	}
 	// A store that starts while destage is deferred would hash during a burst, and its GC generation could expire.
 	if err := options.Flow.Acquire(ctx, 0); err != nil {
