@@ -5,7 +5,7 @@
 At 400 nodes, 4,000 simultaneous `volume attach` processes [cost the catalog its leader](fleet-fan-out.md#simultaneous-commands) until they timed out.
 
 `benchmarks/scale/events --nodes 5 --volumes 400 --sizes 0.001 --events commands,commands --probe-rate 50` reproduces that. Each of 4,000 commands has its own client.
-All five nodes shared two cores, a tenth of what those voters had, and the clients had three others. The machine's load average was 200 to 450, so counts mean more than times.
+All five nodes shared two cores, a tenth of what those voters had, and the clients had three others. The machine's load average was 200 to 600, so counts mean more than times.
 
 ## Cause
 
@@ -22,13 +22,16 @@ Both are in the server, so they also hold for older clients and for programs tha
 - **A node completes 100 handshakes of the API a second,** after a burst of 64. The others wait before their key exchange, and are dropped if their client closes the connection. Those of other services never wait.
 - **It runs 128 changes and 128 reads at once.** A request stops counting after 5 s, so blocked volumes cannot stop the others. Pings, `node remove` and the creation of a catalog never wait.
 
-| 4,000 clients | Runs | Elections in each | Requests, with pings | Peak memory of a node, MiB | Seconds |
+| 4,000 clients; runs in this order | Elections | Commit p50; p99, ms | Requests, with pings | Peak memory of a node, MiB | Seconds |
 | --- | --- | --- | --- | --- | --- |
-| Before | 4 | 4, 4, 4, 6 | 159,000 to 207,000 | 795 to 835 | 34 to 58 |
-| Both changes | 8 | 0 in five; 1, 1, 2 | 26,000 to 57,000 | 449 to 492 | 15 to 33 |
+| Before | 3 | 63; 5,702 | 139,000 | 764 | 36 |
+| Both changes | 0 | 8; 606 | 52,000 | 480 | 24 |
+| Only the limit on handshakes | 1 | 24; 1,311 | 88,000 | 573 | 36 |
+| Before | 4 | 78; 8,716 | 206,000 | 793 | 43 |
+| Both changes | 0 | 14; 502 | 51,000 | 486 | 23 |
 
-Two of the first four runs had 4,000 volumes. No command failed in either row. Commit p99 fell from 9 to 18 s to 3 to 5 s, but those probes shared a process with the clients.
-In a process of their own they had 0.35 to 1.6 s afterwards, and were not run before. Elections remain here because five nodes' handshakes and requests still fill the two cores. This was not repeated on separate machines.
+No command failed. Four earlier runs of the old code had 4 to 6 elections each. Of eight with both changes, five had none and **three had one or two**:
+five nodes' admitted handshakes and requests still fill these two cores. This was not repeated on separate machines.
 
 The limit on requests by itself: 4,000 attaches of different volumes through few clients, whose handshakes stay within about the burst. Each cell is one run, and none had an election.
 
@@ -48,4 +51,4 @@ The cost is that one node serves at most 100 command processes a second. A clien
 | Refusing instead of waiting | By reasoning: gRPC reconnects within a second, and each attempt costs both ends more than a sleeping goroutine. It remains beyond 4,096 waiting handshakes. |
 | Fewer pings per waiting call | They are most of the requests, but caused no election once the handshakes were bounded. |
 
-When other work took most of the clients' cores, half or more of the commands timed out with the old and the new server alike, and no voter had an election. Those runs measured the clients, so the limit on handshakes has no figure by itself.
+When other work took most of the clients' cores, up to 98% of the commands timed out with the old server and 74% with the new, and no voter had an election. Those runs measured the clients, and are not in the tables.

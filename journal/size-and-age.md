@@ -29,19 +29,59 @@ Blocks compress to about 90 bytes. All five nodes and 624 commits/s shared four 
 | A power loss with a destroyed node | Met | 7,499 lookups among a million blocks, and healthy after the 23 s of its repair; [design](continuous-owners.md) |
 | A wipe writes 5x the volume | **Missed**; not measured again | It also overwrites all garbage since the last wipe, and the logs; [why](erasure.md#overwriting-instead-of-rewriting) |
 | `cluster gc` under 1% garbage rewrites 2% | Met | No copy was relocated at any size. |
-| Steady state: 1 relocated byte per new byte | Met for skewed writes in [the model](collection-cost.md#compaction) | 0.8 there, but 1.4 to 1.7 with less skew. Two minutes of the database load had 0.42, and no steady state yet. |
-| The pool never fills with garbage | Not measured | That run used a fifth of its capacity. |
+| Steady state: 1 relocated byte per new byte | Met for the database load | [0.65](#a-steady-state). [The model](collection-cost.md#compaction) has 0.8, but 1.4 to 1.7 with less skew. |
+| The pool never fills with garbage | Met | [Three times the capacity written](#a-steady-state); the pool stayed below 54% |
 | GC takes 5% of CPU and disk reads | Met, extrapolated | 2 µs and 120 bytes per copy. A daily cycle takes 0.8% of four cores and 2 MB/s. |
 | A cycle in 1 h | **Missed** under load, extrapolated | 90 to 105 minutes, mostly at the least rate. Idle it was [55](collection-cost.md). Failures during it ran only [in simulated time](resumed-cycles.md). |
-| A scrub's count in twice that | Not measured uncached | 1.7x to 2x [with cached indexes](cost-of-restarts.md#result) |
+| A scrub's count in twice that | **Missed** | [2.6x uncached](#repair-a-scrubs-count-and-a-trim); 1.7x to 2x [with cached indexes](cost-of-restarts.md#result) |
 | Commit p99 beside other work: 1.2x | Met for a scrub; otherwise **missed** or within the noise | [Scrub 1.1x and compaction 1.2x](background-work.md#a-budget-for-repair-and-maintenance); [mark on tmpfs 2.3x, repair 1.4x to 1.75x, move about 2x](paced-reads.md) |
-| Repair of 5 TB in 20 minutes | Not measured | It needs 34 MB/s per node. An empty node received about 60 beside commits; the least rate is 17. |
-| Filling a node at its link's or disk's limit | Not measured again | 145 MB/s on three shared cores |
-| A lost zone | Met | Three of nine nodes killed and declared destroyed: no commit failed, and healthy after 15 s and 606,000 copies |
-| 100 times the history: 1.5x | Met, except that the periodic trim is not measured | 8,192 blocks: read p99 0.88x, attach 1.05x, restore 1.03x, an expiry 1.07x |
+| Repair of 5 TB in 20 minutes | **Missed**, extrapolated from 1.25 GB | [30 minutes](#repair-a-scrubs-count-and-a-trim): 23 MB/s per node, where it needs 34 |
+| Filling a node at its link's or disk's limit | **Missed** at 10 Gb/s on four cores, extrapolated | [209 MB/s](#repair-a-scrubs-count-and-a-trim) from five sources, whose rate limits allow 250 |
+| A lost zone | Met | Three of nine nodes killed and declared destroyed: no commit failed, and healthy after 15 s and 606,000 copies. [Up to 80 nodes](healthy-after-a-lost-zone.md), it took 4 to 18 s. |
+| 100 times the history: 1.5x | Met, but **missed** for the pages that a trim reads | 8,192 blocks: read p99 0.88x, attach 1.05x, restore 1.03x, an expiry 1.07x. [A trim step](#repair-a-scrubs-count-and-a-trim): 3.5x the gets, and 1.1x the written bytes. |
 | Memory: 1 GiB and 2 bytes per copy | Met | 829 of 1,140 MiB |
 | Group restore of 4,000 volumes in 20 s | **Missed** | [23 s](commands-on-many-volumes.md#times) on 32 cores. Earlier code took 88 s on four. |
 | Rolling upgrade in 1 h | Met by racks, extrapolated | [40 minutes](where-the-time-goes.md#400-nodes-and-40-clusters-of-ten) for 20 racks. One node at a time would take over 5 hours. |
+
+## Repair, a scrub's count and a trim
+
+These are single runs at `0a039444`, on five cores that other work shared, so bytes and CPU time mean more than seconds. All are sums over the nodes.
+
+**Repair and fill.** `events --nodes 6 --sizes SIZE --incompressible --probe-rate 100 --events baseline,empty-disk,lost-node`, on tmpfs. The fill is that of a node that returns with an empty disk; a node with a new name was not measured.
+
+| Seconds; CPU seconds; MB copied; MB of packs written | 30,000 copies per node | 300,000 | The difference |
+| --- | --- | --- | --- |
+| A lost node | 1.8; 3.4; 124; 126 | 11.6; 17.5; 1,251; 1,268 | 23 MB/s for each of five nodes; 12.5 CPU seconds per GB |
+| An empty node | 5.6; 4.7; 124; 126 | 11.0; 15.4; 1,250; 1,267 | 209 MB/s; 9.5 CPU seconds per GB |
+
+Each block is copied once. **Extrapolated 4,000 times,** the 123 nodes that repair 5 TB take 30 minutes and 0.3 cores each.
+The rate lies between the scheduler's least of 17 MB/s and the limit of 50, so repair probably yielded to the commits, whose p99 rose from 6 to 28 ms. That was not isolated. The goal of 20 minutes competes with that for p99.
+A fill of 5 TB costs 13 core-hours. If half of that falls on the new node, four cores need 100 minutes, where a link of 10 Gb/s needs 70.
+
+**A scrub's count.** `events --nodes 5 --zones 3 --sizes 0.36,3.6 --uncached --probe-rate 20 --events gc,scrub-count`, on a disk. The event starts at the first lookup, after the packs are verified.
+
+| Seconds; CPU seconds; GB read from the disk | 0.6 million blocks | 6 million |
+| --- | --- | --- |
+| A GC cycle | 2.6; 2.6; 0.5 | 17; 31; 2.2 |
+| The count | 2.6; 7.5; 0.6 | 45; 138; 19 |
+| Its lookups | 598,000 | 6,016,000 |
+
+The count makes one lookup per block, and each reads an index page: 23 µs and 3.1 KB from the disk. A cycle sorts its marks and scans the index once. That is the miss, and [a count by sorted marks](cost-of-restarts.md#rejected) would remove it.
+A full node makes 433 million lookups: by extrapolation 2.8 core-hours, 1.4 TB of reads, and 4.5 hours at this run's 26,000 a second and node.
+
+**A trim step.** Retention follows the wall clock, so node processes cannot repeat equal steps on two histories. `BenchmarkTrimStep` in `internal/data/timeindex` does, without a cache, and omits the step's catalog commit.
+
+| Mean of 100 steps of 10,000 writes | Gets | Bytes put | µs |
+| --- | --- | --- | --- |
+| 3 steps retained | 1.65 | 5,478 | 139 |
+| 300 steps retained | 5.83 | 5,960 | 209 |
+
+A trim descends the timeline's tree, whose fanout is 16, more than once. A hundred times the history adds about two levels, so the gets grow with its logarithm. Four more gets an hour per volume need no change.
+
+## A steady state
+
+`events steady --nodes 5 --capacity 768MiB BINARY -- --shapes database --volumes 10 --size 16MiB --retention 20s --rate 2000 --duration 5m`, once, on tmpfs, wrote 12 GB of copies into a pool of 4.0 GB.
+From 40 s on the pool held 1.7 to 2.1 GB, of which 0.2 to 0.7 were garbage, without a trend. The second half relocated 0.65 copies per new one. No request failed, and commit p99 was 2.1 ms.
 
 ## Why a restart grew
 

@@ -150,7 +150,7 @@ The method is that above; the measurements lasted 45 and 60 s. Half of the 400 d
 | That rack stopped and restarted, 14 s later | 42 to 57; 1,253 | Ready after 2 to 10 s. Partitions to repair: 904 after 18 s, 477 when the load ended after 46 s, and 19 after 65 s, when I stopped looking. |
 | Power loss of all machines | | `healthy` 41 s after the restart |
 | Before the next | 35; 2,589 | |
-| A zone with a voter killed, and declared destroyed 20 s later | 63 to 77; 4,489 | The command took 79 s. After 122 s, one partition of 16,384 was left. I did not see `healthy`. |
+| A zone with a voter killed, and declared destroyed 20 s later | 63 to 77; 4,489 | The command took 79 s. After 122 s, one partition of 16,384 was left. I did not see `healthy`; [smaller clusters reach it](healthy-after-a-lost-zone.md). |
 
 Fifteen `varve verify` recorders ran through all four faults. They made 332,887 checks, with clocks assumed within 200 ms, and found no violation.
 About 400 of their 4,000 operator requests exceeded their timeout of 5 s, most of them during the power loss and [while all generators detached](fleet-fan-out.md#simultaneous-commands).
@@ -173,4 +173,7 @@ Each volume had the block written before the instant, and not the one written af
 
 1. **The hosts.** A commit's p99 is four to five times as high in a machine's seconds with much steal time. A writer cannot hedge around its own machine. Bursts miss their goal on those machines: p99 was 408 ms in such seconds, and 45 in the quiet ones.
 2. **A bulk write reaches every node of the cluster.** Each put took 150 to 290 ms at 100 nodes, and at 400 its messages have eight blocks. [fleet-fan-out.md](fleet-fan-out.md#bulk-writes) has the designs tried.
-3. **The voters serve every command.** Thousands at once make the catalog unavailable.
+3. **The voters serve every command.** Thousands at once made the catalog unavailable, until [their admission was limited](command-admission.md).
+4. **A group restore runs 128 volumes at a time through one node,** and each is [a chain of 20 to 40 calls](commands-on-many-volumes.md#options). 35 s are 1.1 s per volume, or 30 to 55 ms per call. That is arithmetic, not a trace.
+
+The sequential reads' miss was not traced. A prefetch asks many more machines at 400 nodes, for fewer blocks each, and waits for the slowest, so the cause is probably that of the bulk writes.
