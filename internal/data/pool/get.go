@@ -103,10 +103,18 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 				continue
 			}
 		}
-		if created := c.joinFetch(routing, hashes[index], isShared, waiter{call, index}, nil); created != nil {
-			created.isProbe, created.isScan = call.isProbe, selectGetKind(len(hashes), GetOptions{}) == largeGet
-			started = append(started, created)
+		created := c.joinFetch(routing, hashes[index], isShared, waiter{call, index}, nil)
+		if created == nil {
+			continue
 		}
+		if isShared { // An earlier fetch may have finished between the cache miss and joinFetch.
+			if content, isCached := c.cache.appendContent(buffer.Bytes[:0], hashes[index]); isCached {
+				c.finishFetch(created, nil, content)
+				continue
+			}
+		}
+		created.isProbe, created.isScan = call.isProbe, selectGetKind(len(hashes), GetOptions{}) == largeGet
+		started = append(started, created)
 	}
 	buffer.Release()
 	if isShared {
