@@ -42,10 +42,12 @@ All four miss both goals, MariaDB and Redis by less than the noise. Not measured
 
 | Miss | Floor, and where the rest goes | Designs tried |
 | --- | --- | --- |
-| Bulk writes, `nbdcopy` and `CREATE INDEX` beside commits | The disk allows 110 MiB/s within twice the p99. One window of 1 MiB is in flight, and its serial steps take 10.5 ms, and 12.5 on tmpfs. So the processor limits it, and a faster disk gains nothing. A job that writes 320 MiB/s alone takes about three times as long while it writes. | [Pacing by a budget; a window; pack writes of 64 KiB to 1.5 MiB; verifying a third](latency-budget.md#the-bulk-window). Not tried: hashing and sending one write in concurrent parts. |
-| 1 MiB writes | The disk varies: nine runs of 500 MiB in one minute gave 304 to 548 MiB/s. Hashing, encryption, sockets, the disk and one copy per holder take [9 ms](bulk-cost.md#where-the-time-goes). Of the rest, no function has 3%. | [One holder hashes; larger groups](bulk-cost.md); [extents; coded records](bulk-data.md). One message in flight per peer took 17.6 and 18.1 ms, two 20.6 and 18.2, and no polling 18.3 and 20.8, against 16.9 to 20.7. None gains. |
+| A bulk writer beside commits | A plain program that writes the same bytes for 60 s keeps 100 MiB/s, at [a p99 of 10 and 46 ms](bulk-window.md#the-cause-is-the-virtual-disk): the disk has slow episodes. Between them Varve has about 110 MiB/s at 2.5 to 4.3 ms. | [Pacing by a budget; a window](latency-budget.md#the-bulk-window); [fixed and adaptive sizes of pack writes; concurrent messages; concurrent puts; no limit on the window](bulk-window.md#options-1) |
+| The same on tmpfs | The plain program needs 1.0 ms per MiB. The other serial steps of one write take over 6 ms, and the goal allows 4.4 in all. | [Concurrent hashing; concurrent messages; concurrent puts](bulk-window.md#options-1). The larger windows were not run on tmpfs. |
+| `nbdcopy` and `CREATE INDEX` beside commits | Without any scheduling, each takes as long as alone, at 2.2 and 1.4 times the commits' p99. The window's rate explains the rest. These are single runs with 128 MiB, and each p99 rests on 20 to 160 commits. | The window of 1 MiB: 1.1 and 2.9 s. Of 2 MiB: 0.95 and 3.1 s. None: 0.37 and 1.7 s. Alone: 0.38 and 1.8 s, but 1.05 and 2.3 in the first run. [Sliding windows](bulk-window.md#a-larger-window-for-deep-queues) ran only with a synthetic writer. |
+| 1 MiB writes | Five synced writers of fio reach 1,170 to 1,320 MiB/s, which allows 380 to 430. The disk varies: nine runs of 500 MiB in one minute gave 304 to 548 MiB/s. Hashing, encryption, sockets, the disk and one copy per holder take [9 ms](bulk-cost.md#where-the-time-goes). Of the rest, no function has 3%. | [One holder hashes; larger groups](bulk-cost.md); [extents; coded records](bulk-data.md). One message in flight per peer took 17.6 and 18.1 ms, two 20.6 and 18.2, and no polling 18.3 and 20.8, against 16.9 to 20.7. Groups of 3 MiB with concurrent hashing had 316 to 341 MiB/s at 15.4 to 16.4 ms, against 348 to 363 at 16.1 to 17.3, in three alternating runs. None gains both. |
 | Reads at depth 32 | One loop that does not poll takes [81 µs, at 23,700/s](read-assistants.md#the-floor). With assistants, polling was a third of the CPU time, sockets 15%, and submissions 9%. | [Parallel mode; assistants](read-assistants.md); [fewer owners](database-latency.md#small-reads-prefer-the-members-that-confirm-them), which saved a fifth of the CPU time |
-| Scan | Five nodes read [1.28 bytes per byte](read-path.md#scans-against-the-disk-and-at-100-nodes), which limits them to 78% of the disk. | Assistants; one loop; a larger window; narrower joins |
+| Scan | The disk reads 1,810 to 2,000 MiB/s, and five nodes read [1.28 bytes per byte](read-path.md#scans-against-the-disk-and-at-100-nodes). | [Verification beside the connection; a larger window; records sorted by their owners](scan-pipeline.md). Together they reached about 90% in one series. The first delays commits, and the second did not repeat its gain. |
 | Databases | One local copy, in another run, reached 3,780 commits/s of PostgreSQL and 3,720 of etcd, with a p99 at the fixed rates of 3.4 and 3.7 ms. The goals are 80% and 76% of those rates, and about that p99, with three copies and a network. | [The log for bursts; earlier dispatch; assistants; constant polling](database-latency.md) |
 | Discards on a loop device | The driver sends one at a time, and each is a commit of 0.46 ms. A server that does nothing [just meets the goals](bugs/xfs-discard-stalls-commits.md#the-floor-of-a-loop-device). | A reply before the commit, which loses acknowledged write-zeroes in a crash; trimming in batches, which the CSI driver does |
 
