@@ -60,3 +60,9 @@ The pool's growth alone was rejected as too loose, at four to five times the cop
 
 `TestFullPoolRefusesWritesAndKeepsHistory` required that collections free all 100.7 MB of a deleted volume, and once got 99.8 MB, with every copy deleted. A compaction leaves a pack of which less than a third is garbage.
 In eight runs, 1.1 to 4.0 MB of garbage remained, and only 1.7 to 2.9 MB of record headers and other garbage covered that. The test now counts the remaining garbage, up to a third of two packs per node.
+
+## Still open: a stall of three minutes on a starved machine
+
+`TestOperatorMistakes` once failed an attach after 76 attempts, with `GOMAXPROCS=32`, ten tests at a time, and two other test processes and a build on the same seven cores. A node then needed 8 to 20 s from its start until it joined.
+The three minutes covered eight faults and two outages of the catalog of 20 to 45 s. Between those, attaches succeeded, but rarely within the attempt's timeout, which starts at 50 ms and had grown to 3.8 s.
+The logs show no wait that did not end. The test is unchanged. The package runs one test per core, and each has five to seven nodes, so it depends on what else runs.
