@@ -77,11 +77,11 @@ The log keeps its records a third longer, and the five logs wrote 15 to 23 MiB t
 
 ## A later stall
 
-Six more runs of the chosen build, with the same cap in a load of 20 s, had a p99 of 6.8, 4.0, 4.0, 115, 10.4 and 4.7 ms. So three of its twelve runs exceed 10 ms, against five of six before, and the worst is no better.
+Six more runs of the chosen build, with the same cap in a load of 20 s, had a p99 of 6.8, 4.0, 4.0, 115, 10.4 and 4.7 ms. So three of its twelve runs exceed 10 ms, against five of six before. Its worst run is slower than the worst of those six.
 
 The runs with 53, 108 and 115 ms had their slow commits 9 to 12 s into the cap, when the logs had used up their written files. A commit in an unwritten file also writes a whole page and metadata, and the first two runs wrote one file of filler.
 I took that for the cause, and tried two rules together: a congested store gives bulk records new files once a third of its preallocation is left, and writes no filler until 5 s after a congestion.
-They lowered the commits' bytes in unwritten files from 50 to 142 MiB to 17 to 39. But p99 was 38, 3.7, 4.4, 3.7, 4.0 and 7.4 ms, alternating with the six runs above, which is no clear gain. **They were not adopted.**
+They lowered the commits' bytes in unwritten files from 50 to 98 MiB per run to 17 to 39. But p99 was 38, 3.7, 4.4, 3.7, 4.0 and 7.4 ms, alternating with the six runs above, which is no clear gain. **They were not adopted.**
 
 In the three later stalls that were traced, destage had resumed. A first stall of 40 ms is repaid in about 7 s, and the backlog then leaves at the shared rate, because its spread has expired.
 The release pauses for 500 times a stall, which is twice as long. Not tried: that pause, and spreading a batch from the end of its deferral.

@@ -63,7 +63,7 @@ The time suggests the host's write-back after 30 s.
 
 The kernel's `block_rq_issue` and `block_rq_complete` events of two more runs show a device that serves one request at a time, and is occupied for about 82% of the time at 10x:
 36% by 12,000 small writes a second, 25% by 6,600 flushes, 9% by 3,800 metadata writes, 7% by packs, and 4% each by large log writes and reads.
-In an episode, requests of every type take 2 to 8 ms, flushes and reads too, with a median of 3. The 3 s of one had 483 of those, and the 50 s before it 65. So the host probably gives the disk's thread only part of a core.
+In an episode, some requests of every type take over 2 ms, flushes and reads too, with a median of 3. The 7 s around one had 483 of those, and the 50 s before it 65. So the host probably gives the disk's thread only part of a core.
 One episode coincided with 80 MiB/s of the guest's own write-back. The other had none, and the same write-back later did no harm. Later runs had episodes from 16 s on, of 2 to 6 s.
 
 | Steady 10x for 60 s, one run each | Commits over 10 ms | p99, ms | In the episode |
