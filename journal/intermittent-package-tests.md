@@ -32,3 +32,7 @@ Each test ran by itself, with 12 processes on five cores and `GOMAXPROCS` of 5 o
 | `TestPurgeListsTheClonesOfUnknownDescent` | 1 | The test's removal of a record conflicted with a background update, probably of its usage. | It retries. |
 | `TestTimeoutIsNotAttributedToAnOutageThatHasEnded` | 1 | Inferred, and forced in a new test: the deadline cut a ping before `ctx.Err()` showed it. | The failover's loop compares the deadline with the clock too. A first version returned before the context had ended, which turned the timeout into a cancellation. |
 | `TestAsyncCommitsSurviveConcurrentSealsRotationAndClose` | 1 | `Close` fails the appends that wait for a file, as documented. | The test accepts that error, and requires that exactly the acknowledged records are stored. |
+| `TestEachAbsentBlockCrossesOnce` | 4 of 100, 1 of 300 after the first change, then 0 of 600 | Inferred: late replies look like a source that paces, so demand reads repeat its pulls, as designed. And a hedged put of the present blocks can omit an owner, whose miss starts a pull. | The test's stores have a priority that is never paced, and it stores the present blocks on their owners. |
+
+Two tests exceeded their timeouts beside 30 busy processes on five cores, and are unchanged: `TestColdStartProceedsAfterTheReleaseOfTwoFaultyReplicas`, at a lower priority than those,
+and `TestRequestLimits` with `-race`, which needs 20 CPU seconds.

@@ -15,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
 	"github.com/varve-storage/varve/internal/data/timeindex"
@@ -104,18 +105,24 @@ func newMovePair(t *testing.T, bitsPerSecond uint64) (source, destination *testC
 	return source, destination
 }
 
+// The stores have a priority that no source paces, because a demand read repeats such a pull once replies are late.
 func TestEachAbsentBlockCrossesOnce(t *testing.T) {
 	source, destination := newMovePair(t, 1e9)
 	absent := source.putBlocks(t, 1, 300)
 	hashes := append(source.putBlocks(t, 2, 100), absent...)
-	destination.putBlocks(t, 2, 100)
+	for _, node := range destination.pool.ListNodes() { // A hedged put could omit an owner, whose miss starts a pull.
+		owned := slices.DeleteFunc(pooltest.GenerateBlocks(2, 100), func(present block.Block) bool {
+			return !slices.Contains(node.ListHolders(present.Hash)[:placement.OwnerCount], node.Name)
+		})
+		require.NoError(t, node.Store.Put(t.Context(), owned, 0, blockstore.PutOptions{}))
+	}
 	var requests errgroup.Group
 	for range 8 {
 		requests.Go(func() error {
 			return pooltest.CheckReadable(t.Context(), destination.OpenReader([]id.Move{testMove}, PriorityDemand), hashes)
 		})
 		requests.Go(func() error {
-			_, err := destination.StoreBlocks(t.Context(), testMove, PriorityLive, 0, hashes)
+			_, err := destination.StoreBlocks(t.Context(), testMove, PriorityIndex, 0, hashes)
 			return err
 		})
 	}
