@@ -51,6 +51,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [The steps of one bulk window](bulk-window.md).
 - [Read path: roofline, direct first misses and readahead](read-path.md).
 - [One read path](one-read-path.md).
+- [What limits a cold scan](scan-pipeline.md).
 - [The latency of a confirmed read](confirmed-read-latency.md).
 - [Threads for frequent misses](read-assistants.md).
 - [The options of a get are a parameter](get-options.md).
@@ -101,6 +102,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [I/O errors, corruption and accepted loss](storage-errors.md). **Partly reversed** by [a later fix](bugs/failed-catalog-write-ends-node.md).
 - [Blocked volumes](blocked-volumes.md).
 - [Adding and removing a disk of a running node](disk-changes.md).
+- [`healthy` after a rack's restart and a lost zone](healthy-after-a-lost-zone.md).
 
 ## Catalog and membership
 
@@ -145,6 +147,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Client failover](client-failover.md).
 - [Repeated commands and local times](repeated-commands.md).
 - [Commands on many volumes run more of them at once](commands-on-many-volumes.md).
+- [Admission of simultaneous commands](command-admission.md).
 - [Credentials, revocation and the audit log](credentials.md).
 - [A lock is a field of the retention clock](cluster-lock.md).
 - [Operations: audit log, snapshot deletion, health metrics, packaging](operations.md).
@@ -170,6 +173,7 @@ One entry per design decision: the problem, each option with its numbers, and th
 - [Whole clusters in virtual time](simulation.md).
 - [Faults that the simulation lacked](simulation-faults.md).
 - [Intermittent test failures](intermittent-test-failures.md).
+- Intermittent failures of [package tests](intermittent-package-tests.md) and of [the fault tests](intermittent-fault-tests.md).
 - [Loosened tests](loosened-tests.md).
 - [Replaced bug scripts](replaced-bug-scripts.md).
 - [Suspicions that led to no fix](refuted-suspicions.md).
