@@ -66,3 +66,8 @@ In eight runs, 1.1 to 4.0 MB of garbage remained, and only 1.7 to 2.9 MB of reco
 `TestOperatorMistakes` once failed an attach after 76 attempts, with `GOMAXPROCS=32`, ten tests at a time, and two other test processes and a build on the same seven cores. A node then needed 8 to 20 s from its start until it joined.
 The three minutes covered eight faults and two outages of the catalog of 20 to 45 s. Between those, attaches succeeded, but rarely within the attempt's timeout, which starts at 50 ms and had grown to 3.8 s.
 The logs show no wait that did not end. The test is unchanged. The package runs one test per core, and each has five to seven nodes, so it depends on what else runs.
+
+## Still open: a log without a readable superblock
+
+In one run of seed 4, a node lost `superblock.0` of its log, and two seconds later got a bad sector in `superblock.1`. Its log store then failed to load for ten minutes, and the status said "repair the disk".
+The simulation never repairs a sector, so its wait for `healthy` timed out. No promise was reported as violated. Either the node should give up such a log after a timeout, as it does with other files, or the simulation should replace the disk.
