@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,4 +113,38 @@ func TestSalvageRecoversPublishedHistoryAfterLogLoss(t *testing.T) {
 	_, err = f.manager.Salvage(f.ctx, "data", true)
 	require.NoError(t, err)
 	requireSameBytes(t, generateBlock(2), f.readAt("data", afterLostWrite)[:block.Size])
+}
+
+// The write precedes the window of the step back, so its writer has nothing to record.
+func TestInstantsThatASmallStepBackRepeatsAreRefused(t *testing.T) {
+	for _, hasCrash := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const step = 1900 * time.Millisecond
+			f := newVirtualTimeFixture(t, volumetest.Options{Limits: smallLimits})
+			target := f.createStableDisk("data")
+			target.writeData(0, generateBlock(1))
+			beforeSteps := f.readInstant()
+			time.Sleep(20 * time.Second)
+			f.Clock.StepWall(step)
+			time.Sleep(200 * time.Millisecond)
+			target.writeData(0, generateBlock(2))
+			time.Sleep(time.Second)
+			f.Clock.StepWall(-step)
+			afterWrite := f.readInstant()
+			time.Sleep(10 * time.Second)
+			afterSteps := f.readInstant()
+			time.Sleep(time.Second)
+			target.writeData(0, generateBlock(3))
+			if time.Sleep(time.Second); hasCrash {
+				f.CrashNode(0)
+			}
+			f.publishVolume("data")
+			f.requireRefused("data", afterWrite)
+			for seed, instant := range []volume.Instant{beforeSteps, afterSteps} {
+				attachment, err := f.manager.AttachAt(f.ctx, volume.AttachAtRequest{Name: "data", At: instant})
+				require.NoError(t, err)
+				f.openDisk(attachment, nil).requireData(0, generateBlock(seed+1))
+			}
+		})
+	}
 }

@@ -154,10 +154,13 @@ func (c *Clock) updateSteps(stored State) {
 		if step.IsLocal {
 			continue
 		}
-		if isLate(step) && containsStep(stored.RecentSteps, step) {
+		switch observed := (Step{Before: step.Window.Earliest, After: step.GetEnd(), Size: step.Size}); {
+		case isLate(step) && containsStep(stored.RecentSteps, step):
 			c.steps = stored.Steps
-		} else if step.Size.Abs() > minStepSize {
-			c.addStep(Step{Before: step.Window.Earliest, After: step.GetEnd(), Size: step.Size})
+		case step.Size.Abs() > minStepSize:
+			c.addStep(observed)
+		default: // The repeated instants can have writes from before the step's window, which their writer has confirmed.
+			c.unsaved = c.unsaved.mergeWith(computeAmbiguity(observed, nil))
 		}
 		notify.Send(c.saveNeeded)
 	}

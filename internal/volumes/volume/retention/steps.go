@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// minStepSize is the size above which a step is recorded. Writers wait out smaller ones.
+	// minStepSize is the size above which a step is kept for a later correction. A smaller step back has only its Ambiguity.
 	minStepSize = 2 * time.Second
 	// MaxStepLag bounds the time between two nodes' observations of one step:
 	// a round of clock synchronization with its timeout, and one sampling interval.
@@ -101,18 +101,7 @@ func applyStep(uncorrected []Step, step Step) ([]Step, Ambiguity) {
 		return presentBeforeStep.Sub(old.After) > max(minCorrectionPeriod, old.Size.Abs())
 	})
 	first, remainder := findCorrectedSteps(uncorrected, step.Size)
-	// A step back repeats the instants from Before plus Size.
-	start := step.Before.Add(min(step.Size, 0))
-	for _, corrected := range uncorrected[first:] {
-		start = min(start, corrected.Before.Add(min(corrected.Size, 0)))
-	}
-	var ambiguity Ambiguity
-	if step.Size < 0 || first < len(uncorrected) {
-		ambiguity = Ambiguity{
-			Start: roundDown(start), End: roundDown(step.After) + ambiguityResolution,
-			MaxStamp: roundDown(presentBeforeStep) + 2*ambiguityResolution,
-		}
-	}
+	ambiguity := computeAmbiguity(step, uncorrected[first:])
 	if first < len(uncorrected) {
 		step = Step{Before: uncorrected[first].Before, After: step.After, Size: remainder, MayBeOutage: true}
 	}
@@ -120,6 +109,22 @@ func applyStep(uncorrected []Step, step Step) ([]Step, Ambiguity) {
 		uncorrected = append(uncorrected, step)
 	}
 	return uncorrected[max(0, len(uncorrected)-maxStepCount):], ambiguity
+}
+
+// computeAmbiguity returns the zero value for a forward step that corrects no step.
+func computeAmbiguity(step Step, correctedSteps []Step) Ambiguity {
+	if step.Size >= 0 && len(correctedSteps) == 0 {
+		return Ambiguity{}
+	}
+	// A step back repeats the instants from Before plus Size.
+	start := step.Before.Add(min(step.Size, 0))
+	for _, corrected := range correctedSteps {
+		start = min(start, corrected.Before.Add(min(corrected.Size, 0)))
+	}
+	return Ambiguity{
+		Start: roundDown(start), End: roundDown(step.After) + ambiguityResolution,
+		MaxStamp: roundDown(step.After.Add(-step.Size)) + 2*ambiguityResolution,
+	}
 }
 
 // findCorrectedSteps returns the start of the suffix of steps that a step of size cancels

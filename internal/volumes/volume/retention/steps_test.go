@@ -21,7 +21,7 @@ func TestAmbiguityStartsAtTheCorrectedStep(t *testing.T) {
 		expectedStart time.Duration
 	}{
 		"forward only":        {[]time.Duration{time.Hour}, 0},
-		"below the threshold": {[]time.Duration{time.Second, -time.Second}, 0},
+		"below the threshold": {[]time.Duration{-time.Second, time.Second}, 0},
 		"backward only":       {[]time.Duration{-time.Hour}, period - time.Hour},
 		"forward and back":    {[]time.Duration{time.Hour, -time.Hour}, period},
 		"back and forward":    {[]time.Duration{-time.Hour, time.Hour}, period - time.Hour},
