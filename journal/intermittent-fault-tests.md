@@ -67,7 +67,9 @@ In eight runs, 1.1 to 4.0 MB of garbage remained, and only 1.7 to 2.9 MB of reco
 The three minutes covered eight faults and two outages of the catalog of 20 to 45 s. Between those, attaches succeeded, but rarely within the attempt's timeout, which starts at 50 ms and had grown to 3.8 s.
 The logs show no wait that did not end. The test is unchanged. The package runs one test per core, and each has five to seven nodes, so it depends on what else runs.
 
-## Still open: a log without a readable superblock
+## A log without a readable superblock
 
-In one run of seed 4, a node lost `superblock.0` of its log, and two seconds later got a bad sector in `superblock.1`. Its log store then failed to load for ten minutes, and the status said "repair the disk".
-The simulation never repairs a sector, so its wait for `healthy` timed out. No promise was reported as violated. Either the node should give up such a log after a timeout, as it does with other files, or the simulation should replace the disk.
+In one of 21 runs of seed 4, a node lost `superblock.0` of its log, and then got bad sectors in `superblock.1` and in a log file, probably its last. Its log store failed to load for ten minutes, and the status said "repair the disk".
+No promise was violated, but the wait for `healthy` timed out. A first guess was that the node never gives up a superblock. It does after two minutes, if it can read an end of any log file; otherwise the whole disk may be out, and it waits for the operator.
+The simulation had no such operator. It now removes the superblock that the status names, only if no log file has a readable end, so a node that waits without that reason still fails the run.
+With every page of the log forced bad, the simulation failed without that step, and four seeds passed with it. That the original run had this state is inferred, because its disk was not kept.

@@ -135,6 +135,7 @@ func (c *cluster) waitUntilHealthy() (status *varvev1.ClusterStatus) {
 		if slices.ContainsFunc(status.GetProblems(), lossPattern.MatchString) {
 			c.failRun("cluster %s has lost data: %q", c.name, status.Problems)
 		}
+		c.removeUnreadableSuperblocks(status.GetProblems())
 		isNotUp := func(node *varvev1.NodeStatus) bool {
 			return node.State != "up" && (node.State != "draining" || !c.hasRestoredCatalog)
 		}

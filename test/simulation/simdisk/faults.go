@@ -151,3 +151,11 @@ func (n *inode) remapSectors(offset int64, length int) {
 		return offset <= start && min(n.size, start+pageSize) <= offset+int64(length)
 	})
 }
+
+// HasBadEnds reports whether the file exists, and neither its first nor its last page can be read.
+func (d *Disk) HasBadEnds(name string) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	file, err := d.findInode(name)
+	return err == nil && (file.size == 0 || file.findReadError(0, 1) != 0 && file.findReadError(file.size-1, 1) != 0)
+}
