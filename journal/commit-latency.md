@@ -199,3 +199,14 @@ With two nodes paused at 10x, one run of 14 s each, the longest commit took 25.9
 - That waiting for a core could be removed by spreading the threads, or that smaller large writes would let commits pass. Each gained at most 5%, and the second delays the writing volume's own commits.
 - That BBR's pacing delays large batches. Reno gave the same times.
 - That a loop can poll without `sched_yield`. It delays the kernel worker that completes a synced write, and the threads that were woken on its core: p99 rose from 5.3 to 9.2 ms.
+
+## Series on slower machines
+
+Two series of three alternating 60 s runs, with `947b04c` and `b3770907`, met a slow disk and a busy host. Both builds were far from their usual figures, so only the order of each pair counts.
+
+| Commit p99, ms | `947b04c` | `b3770907` | Steal time |
+| --- | --- | --- | --- |
+| 5x, first machine | 14, 44, 12 | 125, 9.7, 3.8 | 2.4% in the run with 125 |
+| 10x, first machine | 8,716; 5,472; 4,981 | 256; 512; 905 | |
+| 5x, second machine | 498, 153, 21 | 100, 58, 3.9 | 14 to 28% in the first two pairs |
+| Capped disks for 30 s, second machine | 48, 39, 6.8 | 42, 91, 4.1 | 8 to 13% in the first two pairs |

@@ -297,6 +297,14 @@ resumed collections, erasure, disk changes, client-only nodes and standbys found
 - The checker was changed in three places: a promotion counts as a fence, the instants that it refuses are not retained, and the message "no copy is lost" reports no loss.
 - Not run: btrfs, clock steps other than the paused guests of those scripts, outages over 20 s, forced promotions under the recorded load, the race detector, and separate machines.
 
+## Its repetition after the last fixes
+
+A model that wrote no product code rebuilt the recorder and its checkers, which ran twice on `b3770907`. They cover crashes, pauses, partitions, lost disks, kills during disk changes, moves, the rolling upgrade from `947b04c`, and power loss on volatile disks.
+
+- 319,899 acknowledged writes, 285 faults, 238 power losses of nodes and 433 restores violated no promise. The checkers found each of 27 doctored records. They excuse a resize that is refused while its writer's node has a fault.
+- 112 of the 117 bug scripts passed, one of them only on an idle machine, because its setup needs a write rate. The other five [cannot be set up](replaced-bug-scripts.md).
+- Not recorded this time: standbys, full pools, client-only nodes and the lock. [Clock faults](small-clock-faults.md) had their own attack.
+
 ## Mistakes in the fixture
 
 - `mount -o loop` inspects every loop device of the machine, and hung for minutes on a FUSE-backed one whose server was paused. The fixture attaches its devices with ioctls.

@@ -137,7 +137,7 @@ A read of a forced promotion now marks a write only for that lineage and later o
 
 **Seed 8** reported a refusal from 0.7 to 1.1 s after three voters had resumed from a pause of 0.4 s. The writer had followed the step, wrote once more, and was cut off. Its recovery sees only the last published timestamp, which does not show that,
 so it refuses the unpublished writes. The checker accepted refusals after a step only if that exceeded 2 s. It now also accepts the documented 2 s plus the step after a smaller one.
-A longer unpublished tail is refused whole, which the guarantees now say and the checker still reports. Avoiding that needs the last followed step in the volume's record, which was not built.
+A longer unpublished tail was refused whole, until the writer [recorded that it had followed the step](intermittent-fault-tests.md#a-recovery-that-refused-the-whole-log-after-a-step).
 
 ## A pool that did not fill in time
 
