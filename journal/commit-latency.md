@@ -210,3 +210,5 @@ Two series of three alternating 60 s runs, with `947b04c` and `b3770907`, met a 
 | 10x, first machine | 8,716; 5,472; 4,981 | 256; 512; 905 | |
 | 5x, second machine | 498, 153, 21 | 100, 58, 3.9 | 14 to 28% in the first two pairs |
 | Capped disks for 30 s, second machine | 48, 39, 6.8 | 42, 91, 4.1 | 8 to 13% in the first two pairs |
+
+A third series, with at most 0.9% steal time, had 7.8, 7.6 and 12.5 against 3.7, 5.7 and 6.7 at 5x. `c3c2d320` had had 4.3, 3.7 and 4.2 against 8.3, 9.9 and 7.0 on an earlier machine.
