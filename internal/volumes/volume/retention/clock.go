@@ -159,7 +159,8 @@ func (c *Clock) updateSteps(stored State) {
 			c.steps = stored.Steps
 		case step.Size.Abs() > minStepSize:
 			c.addStep(observed)
-		default: // The repeated instants can have writes from before the step's window, which their writer has confirmed.
+		case !isLate(step): // A late window can span hours.
+			// The repeated instants can have writes from before the window, which their writer has confirmed.
 			c.unsaved = c.unsaved.mergeWith(computeAmbiguity(observed, nil))
 		}
 		notify.Send(c.saveNeeded)

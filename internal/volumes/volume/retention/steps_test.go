@@ -91,3 +91,26 @@ func TestForwardStepIsRefusedWhicheverNodeFollowsFirst(t *testing.T) {
 		}
 	}
 }
+
+// lateClock has followed its steps after a partition of two hours.
+type lateClock struct{ *clocktest.Manual }
+
+func (c lateClock) ListSteps(after clock.StepNumber) clock.StepList {
+	steps := slices.Clone(c.Manual.ListSteps(after))
+	for index := range steps {
+		steps[index].Window.Earliest = steps[index].Window.Earliest.Add(-2 * time.Hour)
+	}
+	return steps
+}
+
+func TestSmallStepBackThatANodeFollowsLateRefusesNotItsWholePartition(t *testing.T) {
+	manual := clocktest.NewManual(startTime)
+	retention := NewClock(catalogtest.New(t), lateClock{manual}, manual)
+	_, err := retention.SaveState(t.Context())
+	require.NoError(t, err)
+	manual.Advance(2 * time.Hour)
+	manual.StepWall(-300 * time.Millisecond)
+	state, err := retention.SaveState(t.Context())
+	require.NoError(t, err)
+	require.False(t, isAmbiguous(state, startTime.Add(time.Hour), manual.ReadWall()))
+}
